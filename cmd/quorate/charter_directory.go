@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 )
@@ -66,7 +65,7 @@ func (f charterFlags) saveListing(d *directory.Directory) error {
 }
 
 // checkPredecessor refuses a successor on another kind of ledger, which no sweep could reach. A handover doesn't say
-// which kind its group had, so it asks the directories at hand. Failing that, off regtest, the simulated one must be named.
+// which kind its group had, so it asks the directories at hand. Failing that, the kind must be named.
 func (f charterFlags) checkPredecessor(c *charter.Charter) error {
 	if !c.IsSuccessor() {
 		return nil
@@ -87,7 +86,7 @@ func (f charterFlags) checkPredecessor(c *charter.Charter) error {
 			return usageError("the predecessor is on Bitcoin, so give --start-block, with a block from before the sweep")
 		}
 	}
-	if c.Network != bitcoin.Regtest && !c.OnBitcoin() && f.simulated+f.ledger == "" {
+	if !c.OnBitcoin() && f.simulated+f.ledger == "" {
 		return errWhichLedger
 	}
 	return nil

@@ -41,7 +41,7 @@ charter: coins, threshold and size. If some groups have a pack_from, which is
 their first free number, the other rows are packed onto those by load.
 Run again with longer lists, it moves nothing, but packed rows pass to their
 group's successor once that has yes in the column funded. Before it gives out
-numbers of a group that it placed earlier, it asks that group how many it has.`,
+a group's numbers, it asks that group how many it has.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			hosts, hostsErr := fleet.ReadHosts(hostsFile)
@@ -66,7 +66,9 @@ numbers of a group that it placed earlier, it asks that group how many it has.`,
 				}
 				plan.VectorSigning = fresh.VectorSigning
 			}
-			packing, err := plan.Pack(*dir, hosts, treasuries, func(group *fleet.Treasury) (uint32, error) { return counts.ask(cmd.Context(), *dir, group) })
+			packing, err := plan.Pack(*dir, hosts, treasuries, func(group string, placed *fleet.Treasury) (uint32, error) {
+				return counts.ask(cmd.Context(), *dir, group, placed)
+			})
 			if err != nil {
 				return err
 			}

@@ -27,7 +27,7 @@ type countFlags struct {
 func (f *countFlags) bind(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.keys, "key", nil, "an operator's key `file`, or GROUP=FILE for one group, if the hosts' folders have none")
-	flags.StringSliceVar(&f.unfounded, "unfounded", nil, "`groups` that were placed and have never run, and so are not asked")
+	flags.StringSliceVar(&f.unfounded, "unfounded", nil, "`groups` that have never run, and so are not asked")
 	flags.DurationVar(&f.timeout, "timeout", 10*time.Second, "how long a group may take to answer")
 	passphraseFlag(cmd, &f.lock)
 }
@@ -51,10 +51,11 @@ func (f *countFlags) keyFor(dir string, group *fleet.Treasury) string {
 }
 
 // ask goes by the directory of the last placement.
-func (f *countFlags) ask(ctx context.Context, dir string, placed *fleet.Treasury) (uint32, error) {
-	group := placed.Name
+func (f *countFlags) ask(ctx context.Context, dir, group string, placed *fleet.Treasury) (uint32, error) {
 	if slices.Contains(f.unfounded, group) {
 		return 0, nil
+	} else if placed == nil {
+		return 0, fmt.Errorf("it has no hosts to ask yet. Place it without the new rows, start it, and then add those. Only if it has never run, give --unfounded %s", group)
 	}
 	if listed, err := directory.Load(filepath.Join(dir, directory.FileName)); err == nil {
 		_ = placed.Refresh(ctx, listed) // if the group doesn't answer, the question below says so

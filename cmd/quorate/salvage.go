@@ -111,20 +111,12 @@ func (f *remainsFlags) run(ctx context.Context, path string, work func(context.C
 	if err := f.load(); err != nil {
 		return err
 	}
-	// Bitcoin shows nothing of a treasury that has had no coin. It may still have refused an id, which a successor would pay.
-	if (f.withoutData || f.fewFolders) && f.treasuries == 0 && f.seat.Charter.OnBitcoin() {
-		return usageError("without data folders, nothing on Bitcoin proves how many treasuries the group had; " +
-			"ask every operator whether 'quorate treasury create' was ever run, and give --treasuries")
-	}
 	records, err := f.records.read(f.config.Directory, f.seat.Charter.Network)
 	if err == nil {
 		err = f.addRequesters(&records)
 	}
 	if err == nil {
 		err = f.addSuccessor(path)
-	}
-	if err == nil && f.checks { // its addresses are searched too
-		err = readingFile(path, func(file io.Reader) error { return succession.CoverBequests(&f.known, file) })
 	}
 	if err == nil {
 		err = f.unlock()
@@ -137,6 +129,13 @@ func (f *remainsFlags) run(ctx context.Context, path string, work func(context.C
 	}
 	records.FewFolders = f.fewFolders
 	return listObstacles(f.readRemains(func(disk treasury.Remains) error {
+		err := f.checkCounts(disk.Original && !f.fewFolders)
+		if err == nil && f.checks { // its addresses are searched too
+			err = readingFile(path, func(file io.Reader) error { return succession.CoverBequests(&f.known, file) })
+		}
+		if err != nil {
+			return err
+		}
 		nodes, err := f.openLedgers(ctx)
 		if err != nil {
 			return err
@@ -236,9 +235,19 @@ func (f *remainsFlags) readOwn(ctx context.Context, node ledger.Node, disk treas
 }
 
 func (f *remainsFlags) write(ctx context.Context, path string, e evidence) error {
+	screening, err := salvage.ReadScreening(e.disk, e.disk.Charter())
+	if err != nil {
+		return err
+	}
 	var sum succession.Summary
-	err := succession.File.Write(path, func(to io.Writer) (err error) {
+	err = succession.File.Write(path, func(to io.Writer) (err error) {
 		if sum, err = salvage.Write(to, e.disk, e.paid, e.records); err != nil {
+			return err
+		}
+		if sum.Salvage != charter.InDoubt {
+			screening.TrustFolder()
+		}
+		if err := errors.Join(f.checkCounts(sum.Salvage != charter.InDoubt), f.settleScreening(&screening, sum.Salvage)); err != nil {
 			return err
 		} else if f.withoutData {
 			fmt.Fprintln(stdout, "policy    unknown; the charter has only the first, which may list a key that was removed since")
@@ -257,8 +266,7 @@ func (f *remainsFlags) write(ctx context.Context, path string, e evidence) error
 	if sum.Salvage == charter.FromFolders {
 		fmt.Fprintf(stdout, "checks    it takes %d from operators with original data folders; if fewer are left, salvage again with --few-folders\n", succession.Originals(f.seat.Charter))
 	}
-	screening, err := salvage.ReadScreening(e.disk, e.disk.Charter())
-	if err != nil {
+	if err := screening.ReadLedger(ctx, e.node, chain.Watch(e.node, f.seat.Charter), f.seat.Charter); err != nil {
 		return err
 	}
 	if screening.Any() {

@@ -27,6 +27,7 @@ const (
 	checksUsage     = "`folder` with a salvaged group's signed checks: the files *.check in it, or one level down"
 	unpaidFinalFlag = "unpaid-is-final"
 	destroyedFlag   = "keys-destroyed"
+	closedFlag      = "predecessor-closed"
 )
 
 func (f *stoppedSigner) saveStatement(handover string, found *succession.Statement) error {
@@ -109,8 +110,9 @@ func (n *ledgerNodes) ofPredecessor(ctx context.Context, c *charter.Charter, kno
 func withInheritedChecks(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().String(checksFlag, ".", checksUsage)
 	cmd.Flags().StringSlice(destroyedFlag, nil, "the `address` of a salvaged group that can't move its funds: you attest that every copy of so many keys is destroyed that the rest can't sign; ADDRESS/N says so of its wallets up to N")
-	cmd.Flags().Bool(unpaidFinalFlag, false, "in a successor that was founded before plan 6, vote without the ledger's proof")
-	cobra.CheckErr(cmd.Flags().MarkHidden(unpaidFinalFlag))
+	cmd.Flags().Bool(unpaidFinalFlag, false, "in a successor that was founded before plan 6, vote without the ledger's proof that no unpaid id can be paid")
+	cmd.Flags().StringSlice(closedFlag, nil, "the `address` of a group whose successor was founded before plan 6: you attest that it closed by a vote, and was not salvaged")
+	cobra.CheckErr(errors.Join(cmd.Flags().MarkHidden(unpaidFinalFlag), cmd.Flags().MarkHidden(closedFlag)))
 	return cmd
 }
 
@@ -133,7 +135,7 @@ func checkInherited(ctx context.Context, cmd *cobra.Command, s session, command 
 	switch c := s.Charter(); {
 	case c.Predecessor.Salvage != "":
 		err = checkSalvaged(ctx, cmd, s, command == "resume")
-	case c.IsSuccessor() && c.PlanVersion < charter.FirstSalvagePlan && c.Predecessor.Treasuries == 0 && s.Number() == 0:
+	case succession.EndUnknown(c) && s.Number() == 0:
 		err = checkUnmarked(ctx, cmd, s, command)
 	}
 	if err != nil {
@@ -159,7 +161,7 @@ func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session, resumes b
 		if err := checkUnpaid(ctx); err != nil {
 			return err
 		}
-		if err := checkEnded(ctx, nodes, s.Charter(), old, destroyed); err != nil || !resumes {
+		if err := checkEnded(ctx, cmd, nodes, s.Charter(), old); err != nil || !resumes {
 			return err
 		}
 		return succession.CheckArrived(ctx, old, nodes.own, s.Charter())
@@ -168,9 +170,12 @@ func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session, resumes b
 
 // checkEnded fails while a salvaged group could run beside c. old is the node of c's predecessor. The groups with
 // the destroyed addresses need no move, since keys that are too few to sign one are no quorum either.
-func checkEnded(ctx context.Context, nodes *ledgerNodes, c *charter.Charter, old ledger.Node, destroyed []string) error {
+func checkEnded(ctx context.Context, cmd *cobra.Command, nodes *ledgerNodes, c *charter.Charter, old ledger.Node) error {
+	destroyed, _ := cmd.Flags().GetStringSlice(destroyedFlag)
+	var unknown bool // whether the last group that was looked at may have closed
 	err := succession.Salvaged(c, nodes.charterOf, func(heir *charter.Charter, homes []string) (err error) {
-		if slices.Contains(destroyed, heir.Predecessor.Address) {
+		unknown = succession.EndUnknown(heir)
+		if slices.Contains(destroyed, heir.Predecessor.Address) || saidToHaveClosed(cmd, heir) {
 			return nil
 		}
 		if heir != c {
@@ -190,11 +195,20 @@ func checkEnded(ctx context.Context, nodes *ledgerNodes, c *charter.Charter, old
 			"and every copy of the others is destroyed, give --%[3]s %[4]s/%[2]d", err, unseen.Wallet, destroyedFlag, unseen.Address)
 	}
 	if unmoved, ok := errors.AsType[succession.Unmoved](err); ok {
+		if unknown {
+			err = fmt.Errorf("%w.\nIts successor's charter is too old to say how it ended. Only if it closed by a vote, and was not salvaged, give --%s %s", err, closedFlag, string(unmoved))
+		}
 		return fmt.Errorf("%w.\nHave its operators run 'quorate succession move', and wait until that is confirmed; the directory must list that group. "+
 			"If it has no coin to move, pay one to its address first.\nOnly if too few of its keys are left to sign, and every copy of the others is destroyed, give --%s %s",
 			err, destroyedFlag, string(unmoved))
 	}
 	return err
+}
+
+// saidToHaveClosed reports whether the voter attests what an old charter doesn't say of its predecessor.
+func saidToHaveClosed(cmd *cobra.Command, heir *charter.Charter) bool {
+	closed, _ := cmd.Flags().GetStringSlice(closedFlag)
+	return succession.EndUnknown(heir) && slices.Contains(closed, heir.Predecessor.Address)
 }
 
 // destroyedWallets counts a group's first wallets whose keys are declared destroyed, as ADDRESS/N with the last one's number.
@@ -246,13 +260,22 @@ func wasResumed(ctx context.Context, s session) (bool, error) {
 	return hasEnacted(ctx, s, paused, func(change wire.PendingChange) bool { return change.Action == charter.Resume.String() })
 }
 
-// checkUnmarked is for a charter that doesn't show whether its predecessor closed or was salvaged.
+// checkUnmarked is for a charter that doesn't show whether its predecessor closed. It takes that group for salvaged.
 func checkUnmarked(ctx context.Context, cmd *cobra.Command, s session, command string) error {
-	if final, _ := cmd.Flags().GetBool(unpaidFinalFlag); final {
+	c := s.Charter()
+	if saidToHaveClosed(cmd, c) {
 		return nil
 	}
 	s, err := s.forEveryone(ctx)
 	if err != nil {
+		return err
+	}
+	begun := false
+	err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) (err error) {
+		begun, err = succession.HasPaid(ctx, s, progress)
+		return err
+	})
+	if begun || err != nil {
 		return err
 	}
 	nodes, err := s.openLedgers()
@@ -260,24 +283,15 @@ func checkUnmarked(ctx context.Context, cmd *cobra.Command, s session, command s
 		return err
 	}
 	defer nodes.close()
-	begun := false
-	err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) (err error) {
-		begun, err = succession.HasPaid(ctx, s, progress)
-		return err
-	})
-	if begun {
-		return nil
-	} else if c := s.Charter(); err == nil { // its first policy is the predecessor's last
-		err = nodes.search(ctx, c.Predecessor.Address, ledger.Extent{c.Policy.Addresses})
-	}
-	if err == nil {
+	old, err := nodes.ofPredecessor(ctx, c, ledger.Extent{c.Policy.Addresses}) // its first policy is the predecessor's last
+	if final, _ := cmd.Flags().GetBool(unpaidFinalFlag); err == nil && !final {
 		err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) error {
-			return succession.CheckInherited(ctx, s, func(script []byte) ledger.History { return nodes.of(script) }, progress)
+			return succession.CheckInherited(ctx, s, func([]byte) ledger.History { return old }, progress)
 		})
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nIf that group was closed by a vote, and not salvaged, "+
-			"or if 'quorate succession check' has exited with 0, run 'quorate %s --%s'", err, command, unpaidFinalFlag)
+		return fmt.Errorf("%w\nIf that group closed by a vote, and was not salvaged, run 'quorate %s --%s %s'. If 'quorate succession check' has exited with 0, give --%s",
+			err, command, closedFlag, c.Predecessor.Address, unpaidFinalFlag)
 	}
-	return nil
+	return checkEnded(ctx, cmd, &nodes, c, old)
 }

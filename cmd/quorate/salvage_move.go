@@ -31,6 +31,7 @@ type moveFlags struct {
 	wallets []int
 
 	screening salvage.Screening
+	original  bool // the data folder
 }
 
 func moveFundsCommand() *cobra.Command {
@@ -42,7 +43,8 @@ func moveFundsCommand() *cobra.Command {
 
 The first operator's call writes MOVE_FILE, with up to 10,000 of the largest coins. Pass that file on:
 each call adds a signature, and the one that reaches the threshold gives the transactions to the ledger.
-Compare the successor's fingerprint with its operators first. The old signer must be stopped,
+The successor must be running, with its directory beside its charter.
+Compare its fingerprint with its operators first. The old signer must be stopped,
 and signing ends it for good. It needs the signed checks first. The successor can't be resumed
 until a move is confirmed, so if the old group has no coin, pay it one.
 
@@ -86,6 +88,12 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err != nil {
 		return err
 	}
+	if successor.Predecessor.Salvage == charter.FromFolders && f.original && checks.HasOriginalOf(f.secrets) {
+		f.screening.TrustFolder()
+	}
+	if err := f.settleScreening(&f.screening, successor.Predecessor.Salvage); err != nil {
+		return err
+	}
 	move, err := f.newMove(successor, checks)
 	if err != nil {
 		return err
@@ -105,12 +113,6 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err != nil {
 		return err
 	}
-	if err := checkFounded(ctx, f.config.Directory, successor, charterPath); err != nil {
-		return err
-	}
-	if err := checkTakesFunds(ctx, f.config.Directory, successor, charterPath); err != nil {
-		return err
-	}
 	if !begun {
 		if err := move.Choose(ctx, salvage.Unspent(nodes.own, f.seat.Committee()), f.wallets...); err != nil {
 			return err
@@ -119,15 +121,15 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err := f.keepFrozenApart(ctx, nodes.own, move, successor, begun); err != nil {
 		return err
 	}
+	if err := checkTakesFunds(ctx, f.config.Directory, successor, charterPath); err != nil {
+		return err
+	}
 	return f.sign(ctx, nodes.own, move, successor, path)
 }
 
 // keepFrozenApart follows the choice or the reading of the move's coins.
 func (f *moveFlags) keepFrozenApart(ctx context.Context, node ledger.Node, move *salvage.Move, successor *charter.Charter, begun bool) error {
-	if !f.screening.Any() {
-		return nil
-	}
-	err := f.screening.ReadLedger(ctx, chain.Watch(node, f.seat.Charter), f.seat.Charter)
+	err := f.screening.ReadLedger(ctx, node, chain.Watch(node, f.seat.Charter), f.seat.Charter)
 	if err == nil && !begun {
 		err = move.KeepApart(&f.screening)
 	}
@@ -136,7 +138,7 @@ func (f *moveFlags) keepFrozenApart(ctx context.Context, node ledger.Node, move 
 
 // saveFrozen writes the list beside the move's file.
 func (f *moveFlags) saveFrozen(move *salvage.Move, beside string) error {
-	if !f.screening.Any() {
+	if !f.screening.Any() && f.screening.Uncleared() == 0 {
 		return nil
 	}
 	path, count := beside+".frozen.csv", 0
@@ -144,9 +146,14 @@ func (f *moveFlags) saveFrozen(move *salvage.Move, beside string) error {
 		count, err = move.WriteFrozen(to, &f.screening)
 		return err
 	})
-	if err == nil {
-		fmt.Fprintf(stdout, "uncleared %d deposits, in %s; the successor freezes all that the move brings, so release the rows that say cleared\n", count, path)
+	if err != nil {
+		return err
 	}
+	advice := "they were sent back, or may have been, so credit none that was"
+	if f.screening.Any() {
+		advice = "the successor freezes all that the move brings, so release the rows that say cleared"
+	}
+	_, err = fmt.Fprintf(stdout, "uncleared %d deposits, in %s; %s\n", count, path, advice)
 	return err
 }
 
@@ -291,6 +298,7 @@ func (f *moveFlags) checkFolder(successor *charter.Charter) error {
 		case p.Salvage == "" && successor.PlanVersion >= charter.FirstSalvagePlan && !disk.Closed():
 			return errors.New("the successor takes this group for closed, and would ask for no checks; an earlier release wrote its handover, so salvage again")
 		}
+		f.original = disk.Original
 		f.screening, err = salvage.ReadScreening(disk, successor)
 		return err
 	})

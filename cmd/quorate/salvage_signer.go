@@ -39,6 +39,8 @@ type stoppedSigner struct {
 	addresses   []string
 	wait        time.Duration
 	stuck       bool
+	lastWallet  int    // or negative if the operator has not said
+	screened    string // "yes", "no", or empty
 
 	config  *config.Config
 	seat    config.Seat
@@ -57,6 +59,8 @@ func (f *stoppedSigner) bind(cmd *cobra.Command) {
 	signerLockFlags(cmd, &f.lock)
 	flags.Uint32Var(&f.treasuries, "treasuries", 0, "the `count` of treasuries that the group has ever had, if the data folder may have missed some")
 	flags.StringSliceVar(&f.addresses, "addresses", nil, "the `counts` of deposit addresses that the data folder may have missed: 500 for treasury 0, 3/500 or all/500")
+	flags.IntVar(&f.lastWallet, lastWalletFlag, -1, "the `number` of the last wallet that the group began, if the data folder may have missed one; the first is 0")
+	flags.StringVar(&f.screened, screenedFlag, "", "`yes` or no: whether any treasury had screen_deposits at the end, if the data folder may have missed that")
 	flags.DurationVar(&f.wait, "wait", 10*time.Second, "how long the simulated ledger may take to watch all of the group's addresses")
 	flags.BoolVar(&f.stuck, "stuck", false, "on Bitcoin, go on beside unconfirmed transactions that blocks pass over; one that is mined after all is a late payment")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
@@ -65,6 +69,9 @@ func (f *stoppedSigner) bind(cmd *cobra.Command) {
 func (f *stoppedSigner) load() (err error) {
 	if f.treasuries > charter.MaxTreasuries {
 		return usageError("--treasuries: a group has at most %d", charter.MaxTreasuries)
+	}
+	if f.screened != "" && f.screened != "yes" && f.screened != "no" {
+		return usageError("--%s takes yes or no", screenedFlag)
 	}
 	f.config, f.seat, err = loadSeat(f.configPath, f.data, f.treasury)
 	if err == nil && f.stuck && !f.seat.Charter.OnBitcoin() {

@@ -98,8 +98,8 @@ func sweepCommand() *cobra.Command {
 		Long: `Vote to send all of a closed group's funds to its successor. It can't be undone.
 
 It first reads every request again, to check that the charter begins with them all, and asks the
-ledger whether the address is another group's. Compare the fingerprint with the successor's
-operators, and see that their signers run, before you vote.
+ledger whether the address is another group's. The successor's signers must answer too, so put their
+directory beside the charter. Compare the fingerprint with the successor's operators before you vote.
 
 Each treasury's funds go to the successor's treasury with the same number, unless it is retired.`,
 		Args: cobra.ExactArgs(1), Annotations: map[string]string{groupByDefault: ""},
@@ -116,16 +116,16 @@ Each treasury's funds go to the successor's treasury with the same number, unles
 			return charter.Change{}, err
 		}
 		own, _, err := s.loadDirectory()
-		if err == nil {
-			err = checkTakesFunds(cmd.Context(), own, successor, args[0])
-		}
 		if err != nil {
 			return charter.Change{}, err
 		}
 		change := charter.Change{Action: charter.Sweep, Version: now.Version, Successor: successor.Address()}
 		err = checkSuccessor(cmd.Context(), s.atFirst(), successor)
 		if err == nil && s.Number() == charter.Group {
-			change.Heir, err = successor.AsHeir(), checkGroupsHeir(cmd.Context(), s, successor, args[0])
+			change.Heir, err = successor.AsHeir(), checkGroupsHeir(cmd.Context(), s, successor)
+		}
+		if err == nil {
+			err = checkTakesFunds(cmd.Context(), own, successor, args[0])
 		}
 		if err == nil && !s.json {
 			printCharter(successor)

@@ -8,28 +8,42 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
+	"quorate/internal/ops/members"
 	"quorate/internal/server/api/wire"
-	"quorate/internal/server/host"
 )
 
 // A successor's further treasuries have addresses that follow from its whole charter. Two drafts from the same cards
 // share only treasury 0's, so what is sent under the one that nobody runs reaches no group.
 
-// checkFounded fails unless a quorum of a successor's signers run its charter, if it has several treasuries.
-// They are named by the directory beside the charter's file, unless own lists them.
-func checkFounded(ctx context.Context, own *directory.Directory, successor *charter.Charter, path string) error {
-	if successor.Predecessor.Treasuries == 0 {
-		return nil
-	}
+// checkTakesFunds fails unless a quorum of a successor's signers run its charter, and say that wallet 0 is open. Every
+// sweep and move goes there. They are named by the directory beside the charter's file, unless own lists them.
+func checkTakesFunds(ctx context.Context, own *directory.Directory, successor *charter.Charter, path string) error {
 	listed, err := findSuccessor(own, successor, path)
 	if err != nil {
-		return fmt.Errorf("the successor's signers must be asked for their charter, so put its %s beside %s: %w", directory.FileName, path, err)
+		return fmt.Errorf("the successor's signers must be asked whether they take the funds, so put its %s beside %s: %w", directory.FileName, path, err)
 	}
+	if err := checkFounded(ctx, listed, successor, path); err != nil {
+		return err
+	}
+	if listed.Charter.Fingerprint() != successor.Fingerprint() {
+		return fmt.Errorf("the directory lists %s with another charter than %s, which its signers run; replace that file", listed.Name, path)
+	}
+	present, err := members.Present(ctx, listed, 0)
+	if err != nil {
+		return classify(err)
+	}
+	if present.Open() > 0 {
+		return errors.New("the successor has closed wallet 0, so it would not be credited with these funds; send them to its present address, " +
+			"with 'quorate treasury retire --to' if this group still runs, and otherwise with ordinary wallets")
+	}
+	return nil
+}
+
+func checkFounded(ctx context.Context, listed *directory.Treasury, successor *charter.Charter, path string) (err error) {
 	cfg := client.ConfigOf(listed)
 	if cfg.Charter.Fingerprint() != successor.Fingerprint() { // only its addresses are of use
 		cfg = client.Config{Charter: successor, URLs: cfg.URLs}
@@ -61,29 +75,6 @@ func checkFounded(ctx context.Context, own *directory.Directory, successor *char
 	return nil
 }
 
-// heirPatience is how long a successor's signers get to show their chain of eras. They need not run yet.
-const heirPatience = 3 * time.Second
-
-// checkTakesFunds fails if a successor has closed wallet 0, to which every sweep and move goes.
-func checkTakesFunds(ctx context.Context, own *directory.Directory, successor *charter.Charter, path string) error {
-	c, err := directory.LoadCommittee(successor, directory.ErasFile(path))
-	if err != nil {
-		return err
-	}
-	if listed, err := findSuccessor(own, successor, path); err == nil && listed.Charter.Fingerprint() == successor.Fingerprint() {
-		ctx, cancel := context.WithTimeout(ctx, heirPatience)
-		defer cancel()
-		if fetched, err := host.FetchCommittee(ctx, listed); err == nil && fetched.Era() > c.Era() {
-			c = fetched
-		}
-	}
-	if c.Open() > 0 {
-		return errors.New("the successor has closed wallet 0, so it would not be credited with these funds; send them to its present address, " +
-			"with 'quorate treasury retire --to' if this group still runs, and otherwise with ordinary wallets")
-	}
-	return nil
-}
-
 func findSuccessor(own *directory.Directory, successor *charter.Charter, path string) (*directory.Treasury, error) {
 	if listed, err := own.Find(successor.Address()); err == nil {
 		return listed, nil
@@ -95,22 +86,16 @@ func findSuccessor(own *directory.Directory, successor *charter.Charter, path st
 	return theirs.Find(successor.Address())
 }
 
-// checkGroupsHeir is [checkFounded] for a sweep. It also fails if that is in force for another charter with the same address.
-func checkGroupsHeir(ctx context.Context, s session, successor *charter.Charter, path string) error {
+// checkGroupsHeir fails if a sweep is in force for another charter with the same address.
+func checkGroupsHeir(ctx context.Context, s session, successor *charter.Charter) error {
 	other, err := hasEnacted(ctx, s, s.Treasury(client.All), func(change wire.PendingChange) bool {
 		return change.Action == charter.Sweep.String() && charter.Heir(change.Heir) != successor.AsHeir()
 	})
 	if other {
 		return errors.New("the further treasuries' funds already go to another charter with this address; " +
 			"'quorate charter reveal-key' with that one lets wallets spend them, and 'quorate treasury retire' redirects each treasury")
-	} else if err != nil {
-		return err
 	}
-	own, _, err := s.loadDirectory()
-	if err != nil {
-		return err
-	}
-	return checkFounded(ctx, own, successor, path)
+	return err
 }
 
 // hasEnacted reports whether such a change has taken effect in the rules of a treasury, or of the group.

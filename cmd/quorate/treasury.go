@@ -54,10 +54,12 @@ func treasuryRetireCommand() *cobra.Command {
 		Short: "Vote to close a treasury for good, and to send its funds to an address",
 		Long: `Vote to close a treasury for good, and to send its funds, now and later, to an address.
 Its ids still answer, and its number is never used again. Another vote can change the address.
-The ids don't move with the funds: any other treasury that is sent a paid id pays it again.`,
+The ids don't move with the funds: any other treasury that is sent a paid id pays it again.
+If the address could be a group's, every other group in the directory is asked whether it has closed that wallet.`,
 		Args: cobra.NoArgs,
 	}
 	to := cmd.Flags().String("to", "", "`address` that gets the funds")
+	cmd.Flags().StringSlice(endedFlag, nil, "the `address` of a group in the directory whose signers have stopped for good, and so are not asked")
 	return approvalCommand(withInheritedChecks(cmd), func(s session, now review.Rules, _ []string) (charter.Change, error) {
 		if *to == "" || s.treasury == "" {
 			return charter.Change{}, usageError("name the treasury with --treasury, and where its funds go with --to")

@@ -172,6 +172,9 @@ func (v *vote) prepare(ctx context.Context) (err error) {
 	if err == nil && !v.done && v.change.Action == charter.Retire {
 		err = v.checkSweepStaysOpen(ctx)
 	}
+	if err == nil && !v.done && v.change.Action == charter.Retire {
+		err = v.checkOtherGroupsTake(ctx)
+	}
 	return err
 }
 

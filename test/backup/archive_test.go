@@ -88,7 +88,7 @@ func TestOldRecordsOutliveEveryDisk(t *testing.T) {
 
 	g.Kill(g.All...)
 	salvage := func(member int) error {
-		_, err := g.Run(present, "succession", "salvage", "--config", g.path(member, "signer.toml"),
+		_, err := g.Run(present, "succession", "salvage", "--screened", "no", "--config", g.path(member, "signer.toml"),
 			"--requests", g.Charter().Policy.Requesters[0].Name+"="+g.Write("id,address,amount\n"), g.path(member, "handover"))
 		return err
 	}

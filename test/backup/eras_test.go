@@ -51,7 +51,7 @@ func TestAFolderKeepsItsRecordsForASalvageAcrossEras(t *testing.T) {
 	g.Withdraw(present, "after", 60_000, client.Confirmed)
 	g.endEra(2, g.All...)
 	g.Kill(g.All...)
-	g.Do(present, "succession", "salvage", "--config", g.path(0, "signer.toml"),
+	g.Do(present, "succession", "salvage", "--screened", "no", "--config", g.path(0, "signer.toml"),
 		"--requests", g.Charter().Policy.Requesters[0].Name+"="+g.Write("id,address,amount\n"), g.path(0, "handover"))
 	in, err := handover.NewReader(strings.NewReader(g.Read(g.path(0, "handover"))))
 	require.NoError(t, err)

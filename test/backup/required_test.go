@@ -96,7 +96,7 @@ func TestOffRegtestASignerNeedsABackupThatItWaitsFor(t *testing.T) {
 			g.set(c.settings, g.All...)
 			g.Do(present, "audit", "--key", g.Key(0))
 			g.Kill(g.All...)
-			g.Do(present, "succession", "salvage", "--config", g.path(0, "signer.toml"),
+			g.Do(present, "succession", "salvage", "--screened", "no", "--config", g.path(0, "signer.toml"),
 				"--requests", g.Charter().Policy.Requesters[0].Name+"="+g.Write("id,address,amount\n"), g.path(0, "handover"))
 		})
 	}

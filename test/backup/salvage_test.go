@@ -22,7 +22,7 @@ func TestASalvageTakesAFolderForAnOriginalOnlyIfItsBackupAgrees(t *testing.T) {
 
 	records := g.Charter().Policy.Requesters[0].Name + "=" + g.Write("id,address,amount\n")
 	run := func(command string, member int) string {
-		return g.Do(present, "succession", command, "--config", g.path(member, "signer.toml"), "--requests", records, g.path(member, "handover"))
+		return g.Do(present, "succession", command, "--config", g.path(member, "signer.toml"), "--requests", records, "--screened", "no", g.path(member, "handover"))
 	}
 	for member, reason := range []string{"its backup is further on", "its backup can't be read"} {
 		require.Contains(t, run("salvage", member), "in doubt, since")

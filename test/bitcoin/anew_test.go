@@ -84,10 +84,12 @@ func TestNoSuccessorGoesOnThatStartsAfterItsFunds(t *testing.T) {
 	w.check()
 	successor := w.succeed("successor")
 	w.must(w.List(old))
-	w.stop()
 	founded := w.File(0, "../charter.toml")
 	w.Group = old
 	w.moveTo(successor)
+	w.Group = successor
+	w.stop()
+	w.Group = old
 	w.deposit(wire.NewTxOut(coin, w.Script(0, 0)))
 
 	draft, tip := *successor.Charter, w.tip()

@@ -48,11 +48,11 @@ func (w *world) stop() {
 
 // salvaging returns the arguments of a salvage.
 func (w *world) salvaging(flags ...string) []string {
-	return append(w.salvagingUncounted(flags...), "--treasuries", "1")
+	return append(w.salvagingUncounted(flags...), "--treasuries", "1", "--last-wallet", "0")
 }
 
 func (w *world) salvagingUncounted(flags ...string) []string {
-	return append([]string{"succession", "salvage", "--config", w.File(0, "signer.toml"), "--requests", "exchange=sent.csv", "handover"}, flags...)
+	return append([]string{"succession", "salvage", "--config", w.File(0, "signer.toml"), "--requests", "exchange=sent.csv", "--screened", "no", "handover"}, flags...)
 }
 
 // check has five operators sign for a handover that has no unpaid id.
@@ -64,7 +64,7 @@ func (w *world) check() {
 
 func (w *world) moveTo(successor *regtest.Group, flags ...string) {
 	for operator := 4; operator >= 0; operator-- { // the last gives the move to the miner
-		move := []string{"succession", "move", "--config", w.File(operator, "signer.toml"), "--fee-rate", "1", filepath.Join(successor.Dir, "charter.toml"), "move"}
+		move := []string{"succession", "move", "--config", w.File(operator, "signer.toml"), "--fee-rate", "1", "--screened", "no", filepath.Join(successor.Dir, "charter.toml"), "move"}
 		w.run(append(move, flags...)...)
 	}
 	w.mine(depth)
@@ -159,7 +159,7 @@ func TestNoSalvageLeavesOutASecondTreasury(t *testing.T) {
 	w.pay("a")
 	w.kill()
 	w.deposit(wire.NewTxOut(coin, w.Script(1, 77)))
-	for _, flags := range [][]string{{"--without-data", "--treasuries", "1"}, nil} {
+	for _, flags := range [][]string{{"--without-data", "--treasuries", "1", "--last-wallet", "0"}, nil} {
 		if out := w.run(w.salvagingUncounted(append(flags, "--requests", "all/exchange=sent.csv")...)...); !strings.Contains(out, "2 treasuries") {
 			t.Fatal(out)
 		}
@@ -188,7 +188,7 @@ func TestASalvageNoticesATreasuryThatHadNoCoin(t *testing.T) {
 	w.enact(charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, []*charter.Policy{&w.Charter.Policy})})
 	w.kill()
 	w.refuses("give --treasuries", w.salvagingUncounted("--without-data")...)
-	w.refuses("whoever used treasury 1", w.salvagingUncounted("--without-data", "--treasuries", "2")...)
+	w.refuses("whoever used treasury 1", w.salvagingUncounted("--without-data", "--treasuries", "2", "--last-wallet", "0")...)
 	w.refuses("give --treasuries", "succession", "check", "--config", w.File(1, "signer.toml"), "--without-data", "handover")
 }
 

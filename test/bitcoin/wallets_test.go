@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -208,7 +209,7 @@ func TestASalvageTakesEveryWallet(t *testing.T) {
 	salvage := w.salvagingUncounted("--requests", "all/exchange=sent.csv")
 
 	w.must(os.Rename(filepath.Join(w.Dir, "charter.eras"), filepath.Join(w.Dir, "aside")))
-	w.refuses("latest charter.eras", append(salvage, "--without-data", "--data", t.TempDir(), "--treasuries", "2")...)
+	w.refuses("latest charter.eras", append(salvage, "--without-data", "--data", t.TempDir(), "--treasuries", "2", "--last-wallet", "0")...)
 	require.Contains(t, w.run(salvage...), "6 confirmed", "the folder has the chain of eras")
 	w.check()
 	w.must(os.Rename(filepath.Join(w.Dir, "aside"), filepath.Join(w.Dir, "charter.eras")))
@@ -253,7 +254,7 @@ func TestAResumeDemandsAMoveThatTheOldestDisksWouldSee(t *testing.T) {
 	second := w.rotate(w.Charter.Wallet(), 3)
 	w.kill()
 	w.deposit(coinIn(second, 0, 3))
-	w.run(w.salvaging()...)
+	w.run(w.salvagingUncounted("--treasuries", "1")...)
 	w.check()
 	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: filepath.Join(w.Dir, "handover")})
 	w.moveTo(successor, "--wallets", "1")
@@ -270,4 +271,27 @@ func TestAResumeDemandsAMoveThatTheOldestDisksWouldSee(t *testing.T) {
 	w.Group = successor
 	w.vote("resume", "--treasury", "successor", "--checks", old.Dir)
 	w.pay("b")
+}
+
+// No payment has spent from the later wallet, so the chain shows nothing of it.
+func TestASalvageWithoutDataStopsAtAnySignOfALaterWallet(t *testing.T) {
+	w := startFew(t)
+	second := w.rotate(w.Charter.Wallet(), 1)
+	w.deposit(coinIn(second, 0, 3))
+	w.kill()
+	eras, aside := filepath.Join(w.Dir, "charter.eras"), filepath.Join(w.Dir, "aside")
+	salvage := w.salvagingUncounted("--without-data", "--data", t.TempDir(), "--treasuries", "1")
+	byRekeyed := slices.Replace(slices.Clone(salvage), 3, 4, w.File(1, "signer.toml"))
+
+	w.must(os.Rename(eras, aside))
+	w.refuses("give that number as --last-wallet", salvage...)
+	w.refuses("the chain of eras ends at wallet 0", append(salvage, "--last-wallet", "1")...)
+	w.refuses("is in no wallet of the chain of eras", append(byRekeyed, "--last-wallet", "0")...)
+
+	w.must(os.Rename(aside, eras))
+	w.refuses("proves that the group began wallet 1", append(salvage, "--last-wallet", "0")...)
+	w.run(append(byRekeyed, "--last-wallet", "1")...)
+	deposits, err := os.ReadFile(filepath.Join(w.Dir, "handover.deposits.csv"))
+	w.must(err)
+	require.Contains(t, string(deposits), fmt.Sprint("\n0,3,", coin, ","))
 }

@@ -16,6 +16,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/chain"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/test/rig"
 )
@@ -269,13 +270,16 @@ func TestMoreThanAllBitcoinIsSweptAfterTheCut(t *testing.T) {
 
 	g.Do(present, "succession", "export", "handover", "--key", g.Key(0))
 	policy := g.Write(g.Do(present, "rules", "show", "--toml"))
-	create := []string{"charter", "create", "--handover", "handover", "--policy", policy, "--out", "heir.toml", "--network", "regtest", "--threshold", "2"}
+	create := []string{"charter", "create", "--handover", "handover", "--policy", policy, "--out", "heir.toml", "--network", "regtest", "--threshold", "2",
+		"--simulated-ledger", g.Ledger()}
 	for _, name := range []string{"a", "b", "c"} {
 		g.Do(present, "keygen", "signer", "--name", name, "--dir", name, "--passphrase-file", g.Write("only for this test"))
 		create = append(create, filepath.Join(name, name+".card"))
 	}
 	g.Do(present, create...)
-	g.Vote(present, rig.Five, "succession", "sweep", "heir.toml")
+	heir, err := charter.Load(filepath.Join(g.Dir, "heir.toml"))
+	g.Must(err)
+	g.Vote(present, rig.Five, "treasury", "retire", "--treasury", "t0", "--to", heir.Address()) // the heir needn't run for that
 	node := chain.Open(directory.Endpoint{Address: g.Ledger()})
 	defer node.Close()
 	g.Await("end of the sweep", func() bool {

@@ -235,6 +235,16 @@ func (r Remains) EachDepositOf(n uint32, each func(Deposit)) error {
 	return err
 }
 
+// EachScreenedOf passes each the deposits that the signer had seen frozen in a treasury, under any policy, with their fates.
+func (r Remains) EachScreenedOf(n uint32, each func(Screened)) (err error) {
+	defer paged.Catch(&err)
+	a := r.t.peek(n)
+	for number := range a.screening.count {
+		each(a.getScreened(number + 1))
+	}
+	return nil
+}
+
 // Screens reports whether the last policy that the signer knew of a treasury has screen_deposits.
 func (r Remains) Screens(n uint32) (_ bool, err error) {
 	defer paged.Catch(&err)

@@ -38,8 +38,9 @@ type bin struct {
 
 func (b *bin) weight() int { return b.Load*treasuriesPerLoad + int(b.next) }
 
-// A Counter asks a group that the fleet has placed how many treasuries it has. It returns zero for one that was never founded.
-type Counter func(placed *Treasury) (uint32, error)
+// A Counter asks a group how many treasuries it has. It returns zero for one that was never founded. placed is the group as
+// the fleet has placed it, or nil if it is new to the fleet, and so has no hosts to ask.
+type Counter func(name string, placed *Treasury) (uint32, error)
 
 // Pack gives each new row that is no group the next number of the least loaded group, busiest first.
 // Those that the folder has packed keep their place, or their number in a funded successor. It writes nothing.
@@ -138,8 +139,10 @@ func (k *Packing) add(fresh []*Treasury, count Counter) error {
 		if !same || b.Threshold != open[0].Threshold || b.Size != open[0].Size {
 			return fmt.Errorf("groups %s and %s both have a pack_from, but other operators or thresholds; load must not choose who guards a treasury", open[0].Name, b.Name)
 		}
-		if placed := k.plan.Treasury(b.Name); placed != nil && len(fresh) > 0 { // its operators may have created treasuries that the list lacks
-			created, err := count(placed)
+		placed := k.plan.Treasury(b.Name)
+		madeHere := placed == nil && k.plan.Test && b.Charter == ""
+		if !madeHere && len(fresh) > 0 { // its operators may have created treasuries that the list lacks
+			created, err := count(b.Name, placed)
 			if err != nil {
 				return fmt.Errorf("a new name must get none of the numbers that the group %s has used: %w", b.Name, err)
 			}

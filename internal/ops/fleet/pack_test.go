@@ -24,7 +24,7 @@ func customers(n int) []fleet.Treasury {
 
 func TestPackingEvensOutTheLoadAndMovesNothingLater(t *testing.T) {
 	dir, plan := t.TempDir(), &fleet.Plan{}
-	first, err := plan.Pack(dir, nil, customers(3000), nil)
+	first, err := plan.Pack(dir, nil, customers(3000), unfounded)
 	if err != nil || first.Save(dir) != nil {
 		t.Fatal(err)
 	}
@@ -33,7 +33,7 @@ func TestPackingEvensOutTheLoadAndMovesNothingLater(t *testing.T) {
 	}
 	rows := customers(4000)
 	slices.Reverse(rows)
-	second, err := plan.Pack(dir, nil, rows, nil)
+	second, err := plan.Pack(dir, nil, rows, unfounded)
 	if err != nil || len(second.Packed) != 4000 || !slices.Equal(second.Packed[:3000], first.Packed) {
 		t.Fatalf("a longer list moved or lost a treasury (%v)", err)
 	}
@@ -50,7 +50,7 @@ func TestPackingEvensOutTheLoadAndMovesNothingLater(t *testing.T) {
 
 func TestPackingRefusesWhatCouldMisplaceMoney(t *testing.T) {
 	dir, plan := t.TempDir(), &fleet.Plan{}
-	if k, err := plan.Pack(dir, nil, customers(2), nil); err != nil || k.Save(dir) != nil {
+	if k, err := plan.Pack(dir, nil, customers(2), unfounded); err != nil || k.Save(dir) != nil {
 		t.Fatal(err)
 	}
 	for want, edit := range map[string]func([]fleet.Treasury){
@@ -61,7 +61,7 @@ func TestPackingRefusesWhatCouldMisplaceMoney(t *testing.T) {
 	} {
 		rows := customers(3)
 		edit(rows)
-		if _, err := plan.Pack(dir, nil, rows, nil); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := plan.Pack(dir, nil, rows, unfounded); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -69,7 +69,7 @@ func TestPackingRefusesWhatCouldMisplaceMoney(t *testing.T) {
 
 func TestPackingNeverNumbersANameTwice(t *testing.T) {
 	dir, plan := t.TempDir(), &fleet.Plan{Version: 1}
-	k, err := plan.Pack(dir, nil, customers(11), nil)
+	k, err := plan.Pack(dir, nil, customers(11), unfounded)
 	require.NoError(t, err)
 	require.NoError(t, k.Save(dir))
 	path := filepath.Join(dir, directory.PackedFile)
@@ -77,16 +77,27 @@ func TestPackingNeverNumbersANameTwice(t *testing.T) {
 	require.NoError(t, err)
 
 	require.NoError(t, os.WriteFile(path, whole[:len(whole)-2], 0o600)) // c10 has become c1
-	_, err = plan.Pack(dir, nil, customers(11), nil)
+	_, err = plan.Pack(dir, nil, customers(11), unfounded)
 	require.ErrorContains(t, err, "cut short")
 
 	plan, err = fleet.Open(dir)
 	require.NoError(t, err)
 	require.NoError(t, directory.SavePacked(dir, k.Packed[:10]))
-	_, err = plan.Pack(dir, nil, customers(11), nil)
+	_, err = plan.Pack(dir, nil, customers(11), unfounded)
 	require.ErrorContains(t, err, "lists only 10")
 
 	require.NoError(t, os.Remove(path))
-	_, err = plan.Pack(dir, nil, customers(11), nil)
+	_, err = plan.Pack(dir, nil, customers(11), unfounded)
 	require.ErrorContains(t, err, "lists only 0")
+}
+
+func unfounded(string, *fleet.Treasury) (uint32, error) { return 0, nil }
+
+func TestAGroupThatIsNewToTheFleetIsAskedForItsCountToo(t *testing.T) {
+	k, err := new(fleet.Plan).Pack(t.TempDir(), nil, customers(1), func(string, *fleet.Treasury) (uint32, error) { return 20, nil })
+	require.NoError(t, err)
+	require.EqualValues(t, 20, k.Packed[0].Number)
+
+	_, err = new(fleet.Plan).Pack(t.TempDir(), nil, customers(1), func(string, *fleet.Treasury) (uint32, error) { return 0, os.ErrDeadlineExceeded })
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }

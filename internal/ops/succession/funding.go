@@ -111,11 +111,14 @@ func (s *Statement) NoteFunding(h Holdings, undone []bitcoin.TxID, open int) {
 // KeepFunding takes that of a file, if it is the same member's earlier check of the handover. Its signer ended then.
 func (s *Statement) KeepFunding(file []byte, own *keys.Signer) {
 	earlier, _, err := readStatement(file)
-	mine := earlier.identity.Equal(own.Identity.Public()) || earlier.identity == nil && earlier.key == own.Wallet.Public()
-	same := err == nil && mine && earlier.Digest == s.Digest
+	same := err == nil && earlier.isBy(own) && earlier.Digest == s.Digest
 	if same && earlier.Funding != nil && (earlier.Original || !s.Original) {
 		s.Funding = earlier.Funding
 	}
+}
+
+func (s *Statement) isBy(own *keys.Signer) bool {
+	return s.identity.Equal(own.Identity.Public()) || s.identity == nil && s.key == own.Wallet.Public()
 }
 
 // Unspent is what a salvaged group's treasury has left, with which a signed payment of an unpaid id may yet be mined.

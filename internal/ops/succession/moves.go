@@ -24,13 +24,19 @@ func (u Unmoved) Error() string {
 	return fmt.Sprintf("the ledger has no confirmed move from the salvaged group %s, so its signers could run again", string(u))
 }
 
+// EndUnknown reports whether a successor's charter is too old to say if its predecessor closed or was salvaged.
+// No release that wrote such a charter could salvage several treasuries.
+func EndUnknown(c *charter.Charter) bool {
+	return c.IsSuccessor() && c.PlanVersion < charter.FirstSalvagePlan && c.Predecessor.Treasuries == 0
+}
+
 // Salvaged passes each the successor of every salvaged group that c must see ended, with the homes that its funds may have
 // gone to. That is c itself, and any earlier one in an unbroken row of salvages, which may have died before its first vote.
-// A group that closed has looked at those before it.
+// A group that closed has looked at those before it. One whose end is unknown counts as salvaged.
 func Salvaged(c *charter.Charter, listed func(address string) *charter.Charter, each func(heir *charter.Charter, homes []string) error) error {
 	heir, homes := c, Homes(c, c.Predecessor.Treasuries)
 	for old, err := range Forebears(c, listed) {
-		if heir.Predecessor.Salvage == "" {
+		if heir.Predecessor.Salvage == "" && !EndUnknown(heir) {
 			break
 		}
 		if err := each(heir, homes); err != nil || heir.Predecessor.Earlier == "" {
@@ -78,7 +84,8 @@ func IsFinal(ctx context.Context, old, own ledger.History, heir *charter.Charter
 	return false, err
 }
 
-// readMoves returns the confirmed moves of heir's predecessor to any of the homes.
+// readMoves returns the confirmed moves of heir's predecessor to any of the homes. If its end is unknown, a sweep counts
+// too, since that shows it to have closed.
 func readMoves(ctx context.Context, old ledger.History, heir *charter.Charter, homes []string) (map[bitcoin.TxID]bool, error) {
 	script, err := bitcoin.ParseAddress(heir.Network, heir.Predecessor.Address)
 	if err != nil {
@@ -91,7 +98,7 @@ func readMoves(ctx context.Context, old ledger.History, heir *charter.Charter, h
 	moves, isHome := map[bitcoin.TxID]bool{}, setOf(homes)
 	return moves, ledger.OwnTransactions(ctx, old, script, 0, totals.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
-		if err == nil && isMove(tx, isHome) {
+		if err == nil && (isMove(tx, isHome) || EndUnknown(heir) && tag.KindOf(tx).PaysAway() && isHome[string(tx.Outputs[0].Script)]) {
 			moves[tx.TxID] = true
 		}
 		return err

@@ -89,3 +89,19 @@ func TestAHandoverIsFinalOnceItsGroupHasTheFundsOrHasPaid(t *testing.T) {
 		require.Equal(t, test.final, final, name)
 	}
 }
+
+func TestAPredecessorWhoseEndIsUnknownMustHaveMovedOrSwept(t *testing.T) {
+	c := chartertest.New(3, 3, func(c *charter.Charter) { c.PlanVersion, c.Predecessor.Address = 5, salvaged.Charter.Address() }).Charter
+	check := func(spends ...bitcoin.Template) error {
+		return Salvaged(c, func(string) *charter.Charter { return nil }, func(of *charter.Charter, homes []string) error {
+			return CheckMoved(t.Context(), heir{totals: ledger.Totals{Head: 9}, spends: spends}, of, homes)
+		})
+	}
+	toHome := func(sequence uint32) bitcoin.Template {
+		return bitcoin.Template{Inputs: make([]bitcoin.Coin, 1), Outputs: []bitcoin.Output{{Script: c.Wallet().Script(), Amount: 5000}}, Sequence: sequence}
+	}
+	require.ErrorAs(t, check(), new(Unmoved))
+	require.ErrorAs(t, check(toHome(0x80000007)), new(Unmoved), "a request paid that")
+	require.NoError(t, check(toHome(0)))
+	require.NoError(t, check(toHome(ledger.Hops(1).Sequence())))
+}

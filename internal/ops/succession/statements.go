@@ -10,6 +10,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury/tag"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/keys"
 )
 
 // Statements is the signed checks of one successor's handover.
@@ -73,6 +74,11 @@ func (ss *Statements) Add(file []byte) error {
 
 // Committee returns the salvaged group's last, as far as the reader's files and the checks tell. It may be nil.
 func (ss *Statements) Committee() *charter.Committee { return ss.old }
+
+// HasOriginalOf reports whether a member has signed one for its original folder, which then has the handover's rules.
+func (ss *Statements) HasOriginalOf(own *keys.Signer) bool {
+	return slices.ContainsFunc(ss.all, func(s Statement) bool { return s.Original && s.isBy(own) })
+}
 
 // Enough fails unless enough members have signed.
 func (ss *Statements) Enough() error {

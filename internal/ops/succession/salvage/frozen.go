@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,17 +15,25 @@ import (
 	"quorate/internal/base/outfile"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/tag"
 	"quorate/internal/identity/charter"
 )
 
-// In a treasury that screens deposits, one is *uncleared* unless the signer's folder shows that it was credited. That takes in
-// those that came while the group was dead. Such a coin can't stay behind, since old coins keep the successor from resuming.
-// So it moves in a transaction of its own, and the successor freezes whatever a move brings.
+// An *uncleared* deposit is one that no back end may be told to credit. Each coin's own record decides, where there is one:
+//
+//  1. One that the ledger shows to have gone back is uncleared.
+//  2. One that the signer's folder shows to have been credited is not.
+//  3. One that the folder shows to have been frozen is uncleared, and so is one that may have gone back, by the ledger.
+//  4. Any other, such as one that came while the group was dead, is uncleared if its treasury screens deposits.
+//
+// Such a coin can't stay behind, since old coins keep the successor from resuming. So it moves in a transaction of its own,
+// and the successor freezes whatever a move brings.
 
 // Screening is what one signer knows of that. The zero value is for a group that screens nothing.
 type Screening struct {
-	screens   []bool // by treasury; any later one is taken to be like the first
-	cleared   map[bitcoin.Outpoint]bool
+	screens   []bool                    // by treasury; any later one is taken to be like the first
+	byFolder  []bool                    // the same, by the folder alone
+	cleared   map[bitcoin.Outpoint]bool // has the coins with a record
 	uncleared []unclearedCoin
 	apart     map[bitcoin.Outpoint]bool
 }
@@ -39,22 +48,32 @@ func ReadScreening(disk treasury.Remains, successor *charter.Charter) (Screening
 	s := Screening{cleared: map[bitcoin.Outpoint]bool{}}
 	for n := range disk.KnownTreasuries() {
 		screens, err := disk.Screens(n)
-		screens = screens || successor.Policy.ScreenDeposits // the folder may have missed any treasury's vote
-		if err == nil && screens {
-			err = disk.EachDepositOf(n, func(d treasury.Deposit) { s.cleared[d.Outpoint] = true })
-		}
-		if err != nil {
+		frozen := disk.EachScreenedOf(n, func(d treasury.Screened) { s.cleared[d.Outpoint] = false })
+		credited := disk.EachDepositOf(n, func(d treasury.Deposit) { s.cleared[d.Outpoint] = true }) // the released ones too
+		if err := cmp.Or(err, frozen, credited); err != nil {
 			return s, err
 		}
-		s.screens = append(s.screens, screens)
+		s.byFolder = append(s.byFolder, screens)
+		s.screens = append(s.screens, screens || successor.Policy.ScreenDeposits) // the folder may have missed any treasury's vote
 	}
 	return s, nil
 }
 
 // UnknownScreening is [ReadScreening] for a signer that has lost its folder.
 func UnknownScreening(old, successor *charter.Charter) Screening {
-	return Screening{screens: []bool{old.Policy.ScreenDeposits || successor.Policy.ScreenDeposits}}
+	return Screening{screens: []bool{old.Policy.ScreenDeposits || successor.Policy.ScreenDeposits}, cleared: map[bitcoin.Outpoint]bool{}}
 }
+
+// TrustFolder is for a folder whose further treasuries have the very policies of a handover that is not in doubt. One that
+// doesn't screen there doesn't at the successor, so nothing would ever release its deposits.
+func (s *Screening) TrustFolder() {
+	for n := 1; n < len(s.byFolder); n++ {
+		s.screens[n] = s.byFolder[n]
+	}
+}
+
+// ScreenAll takes an operator's word that some treasury screened deposits.
+func (s *Screening) ScreenAll() { s.screens, s.byFolder = []bool{true}, nil }
 
 // Any reports whether some treasury screens deposits.
 func (s *Screening) Any() bool { return slices.Contains(s.screens, true) }
@@ -67,13 +86,16 @@ func (s *Screening) screensIn(n uint32) bool {
 }
 
 func (s *Screening) isUncleared(c Coin, from ledger.Origin) bool {
-	return s.screensIn(c.Treasury) && from != ledger.Itself && !s.cleared[c.Outpoint]
+	if cleared, recorded := s.cleared[c.Outpoint]; recorded {
+		return !cleared
+	}
+	return s.screensIn(c.Treasury) && from != ledger.Itself
 }
 
 // ReadLedger finds the uncleared deposits. It must follow the reading of the coins that it is to cover.
-func (s *Screening) ReadLedger(ctx context.Context, l ledger.Ledger, c *charter.Charter) error {
-	if !s.Any() {
-		return nil
+func (s *Screening) ReadLedger(ctx context.Context, record ledger.History, l ledger.Ledger, c *charter.Charter) error {
+	if err := s.readReturns(ctx, record, c.Wallet().Script()); err != nil {
+		return err
 	}
 	s.uncleared, s.apart = nil, map[bitcoin.Outpoint]bool{}
 	return eachTrueDeposit(ctx, l, c, func(coin Coin, from ledger.Origin) {
@@ -82,6 +104,28 @@ func (s *Screening) ReadLedger(ctx context.Context, l ledger.Ledger, c *charter.
 		}
 	})
 }
+
+// readReturns notes the coins that have gone back, or may have.
+func (s *Screening) readReturns(ctx context.Context, record ledger.History, script []byte) error {
+	totals, err := record.Totals(ctx, script)
+	if err != nil || totals.Head == 0 {
+		return err
+	}
+	return ledger.OwnTransactions(ctx, record, script, 0, totals.Head, func(t ledger.Transaction) error {
+		tx, err := bitcoin.ParseTx(t.Raw)
+		if err != nil {
+			return err
+		}
+		kind, coin := tag.KindOf(tx), tx.Inputs[0].Outpoint
+		if kind == tag.Return || kind == tag.SweepOrReturn && !s.cleared[coin] {
+			s.cleared[coin] = false
+		}
+		return nil
+	})
+}
+
+// Uncleared returns how many such deposits [Screening.ReadLedger] has found.
+func (s *Screening) Uncleared() int { return len(s.uncleared) }
 
 // KeepApart follows [Move.Choose], and gives each uncleared coin a transaction of its own.
 func (m *Move) KeepApart(s *Screening) error {
@@ -109,7 +153,7 @@ func (m *Move) CheckApart(s *Screening, successor *charter.Charter) error {
 		case !s.apart[c.Outpoint]:
 		case !m.apart[c.Outpoint]:
 			return fmt.Errorf("the move mixes the deposit %s with others, and this signer can't show that it was released; begin a new file here", c.Text())
-		case c.Treasury == 0 && !successor.Policy.ScreenDeposits:
+		case m.heirOf(c) == 0 && !successor.Policy.ScreenDeposits:
 			return errUnscreened
 		}
 	}

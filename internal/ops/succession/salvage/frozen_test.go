@@ -74,6 +74,6 @@ func TestALateDepositToAClosedWalletIsUnclearedAndNeverListedToCredit(t *testing
 	successor := *g.Charter
 	successor.Policy.ScreenDeposits = true
 	unknown := salvage.UnknownScreening(g.Charter, &successor)
-	require.NoError(t, unknown.ReadLedger(t.Context(), chain, g.Charter))
+	require.NoError(t, unknown.ReadLedger(t.Context(), &group{empty: true}, chain, g.Charter))
 	require.Equal(t, 1, must(new(salvage.Move).WriteFrozen(io.Discard, &unknown)))
 }

@@ -40,6 +40,8 @@ func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, er
 	totals, err := old.Totals(ctx, script)
 	if err != nil {
 		return fmt.Errorf("reading the predecessor's ledger: %w", err)
+	} else if totals.Head == 0 && before == nil { // a node shows nothing of a group that it doesn't serve
+		return fmt.Errorf("the ledger has no history of the predecessor, whose last payments must be handed on; list the treasury %s in the directory", c.Predecessor.Address)
 	} else if totals.Head == 0 {
 		return nil
 	} else if before == nil && totals.Wallets > 0 {

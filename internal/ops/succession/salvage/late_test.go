@@ -76,3 +76,12 @@ func TestALatePaymentToTheHomeIsKnownAtTheNextSalvage(t *testing.T) {
 		t.Errorf("its own salvage has %+v", s)
 	}
 }
+
+func TestAnUnlistedPredecessorWithNoHistoryMayHavePaidLate(t *testing.T) {
+	first := newGroup(latest)
+	second := first.succeed(t, first.original(), nil)
+	otherNode := func() (ledger.History, error) { return &group{empty: true}, nil }
+	disk := second.original()
+	wantAdvice(t, second.payments().ReadLate(t.Context(), otherNode, nil, disk), "list the treasury")
+	must(0, second.payments().ReadLate(t.Context(), otherNode, first.Group.Committee, disk))
+}

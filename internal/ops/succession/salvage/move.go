@@ -33,7 +33,7 @@ const (
 var MoveFile = outfile.StartingWith("a move of funds", moveMagic)
 
 // Move sends the coins of a group that can't vote to its successor, or a later one: each treasury's to the one with its number, or to
-// treasury 0 if there is none, as when a stranger has paid a treasury that was never created.
+// treasury 0 if there is none, as when a stranger has paid a treasury that was never created. For uncleared coins, see [Move.heirOf].
 //
 // It is a file that the operators sign in turn.
 // Each states the successor and the fee rate itself and checks the coins on the ledger, so none trusts the file.
@@ -45,6 +45,7 @@ type Move struct {
 	sequence   uint32
 	coins      []Coin                    // by treasury
 	apart      map[bitcoin.Outpoint]bool // those that have a transaction each: see frozen.go
+	apartTo0   bool                      // and go to treasury 0
 	signatures [][]bitcoin.Signature     // by member: none, or one for each coin
 }
 
@@ -58,6 +59,8 @@ func NewMove(members *charter.Committee, successor *charter.Charter, rate bitcoi
 		return nil, fmt.Errorf("the fee rate must be from 1 to the successor's max_fee_rate, %d", most)
 	}
 	m := &Move{from: from, members: members, to: succession.Homes(successor, successor.Predecessor.Treasuries), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}
+	// Only its charter shows that a successor screens. A further treasury has its old policy, which a salvage in doubt may not have known.
+	m.apartTo0 = successor.Predecessor.Salvage == charter.InDoubt || successor.Predecessor.Address != from.Address()
 	if from.OnBitcoin() && successor.Predecessor.Salvage != "" { // otherwise release 0.5.0 may sign the same file
 		m.sequence = tag.Replaceable
 	}
@@ -129,10 +132,18 @@ func (m *Move) dropDust() error {
 // byTreasury is the order of a move's coins. In another, a file could make each pay for a transaction of its own.
 func byTreasury(a, b Coin) int { return cmp.Compare(a.Treasury, b.Treasury) }
 
+// heirOf returns the successor's treasury that a coin goes to.
+func (m *Move) heirOf(c Coin) uint32 {
+	if int(c.Treasury) >= len(m.to) || m.apartTo0 && m.apart[c.Outpoint] {
+		return 0
+	}
+	return c.Treasury
+}
+
 // templates returns the move's transactions, whose inputs are its coins in order. Each spends one treasury's.
 func (m *Move) templates() (all []*bitcoin.Template) {
 	for rest := m.coins; len(rest) > 0; {
-		t, sum, to := &bitcoin.Template{Treasury: rest[0].Treasury, Sequence: m.sequence}, bitcoin.Amount(0), m.to[0]
+		t, sum := &bitcoin.Template{Treasury: rest[0].Treasury, Sequence: m.sequence}, bitcoin.Amount(0)
 		for _, c := range rest[:min(len(rest), moveInputs)] {
 			mixes := len(t.Inputs) > 0 && (m.apart[c.Outpoint] || m.apart[rest[0].Outpoint])
 			if c.Treasury != t.Treasury || sum+c.Amount > bitcoin.MaxAmount || mixes {
@@ -140,10 +151,7 @@ func (m *Move) templates() (all []*bitcoin.Template) {
 			}
 			t.Inputs, sum = append(t.Inputs, c.Coin), sum+c.Amount
 		}
-		if int(t.Treasury) < len(m.to) {
-			to = m.to[t.Treasury]
-		}
-		t.Outputs = []bitcoin.Output{{Script: []byte(to)}}
+		t.Outputs = []bitcoin.Output{{Script: []byte(m.to[m.heirOf(rest[0])])}}
 		t.Outputs[0].Amount = sum - m.fee(t)
 		all, rest = append(all, t), rest[len(t.Inputs):]
 	}
