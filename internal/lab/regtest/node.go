@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -135,8 +136,8 @@ func (n *Node) Forge(ctx context.Context, parent rpc.Block, reward *wire.TxOut, 
 
 // Submit gives the node a block.
 func (n *Node) Submit(ctx context.Context, block *wire.MsgBlock) error {
-	var refusal string
-	if err := n.Call(ctx, &refusal, "submitblock", encode(block)); err != nil || refusal == "" {
+	var refusal json.RawMessage
+	if err := n.Call(ctx, &refusal, "submitblock", encode(block)); err != nil || string(refusal) == "null" {
 		return err
 	}
 	return fmt.Errorf("submitblock: %s", refusal)

@@ -52,9 +52,10 @@ func (c *Client) noAnswer(cause any) error {
 	return fmt.Errorf("%w: %s: %v", ledger.ErrNoAnswer, c.endpoint.URL, cause)
 }
 
-// Call makes one call, and decodes its result unless that is nil.
+// Call makes one call, and decodes its result unless that is nil. A result of null is no answer, except for a [json.RawMessage].
 func (c *Client) Call(ctx context.Context, result any, method string, params ...any) error {
 	answers, err := c.batch(ctx, method, [][]any{params})
+	_, raw := result.(*json.RawMessage)
 	switch {
 	case err != nil:
 		return err
@@ -62,7 +63,7 @@ func (c *Client) Call(ctx context.Context, result any, method string, params ...
 		return fmt.Errorf("%s: %w", method, answers[0].Error)
 	case result == nil:
 		return nil
-	case string(answers[0].Result) == "null": // which would decode as an empty list, or as all zeros
+	case string(answers[0].Result) == "null" && !raw: // which would decode as an empty list, or as all zeros
 		return c.noAnswer(method + ": it gave neither a result nor an error")
 	}
 	if err := json.Unmarshal(answers[0].Result, result); err != nil {
