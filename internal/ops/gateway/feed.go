@@ -1,11 +1,17 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"quorate/client"
 )
+
+// silenceLimit is how long a stream may bring nothing. Even an idle group confirms its cursor ten times a second.
+const silenceLimit = 10 * time.Second
 
 // A feed fills the queues.
 type feed struct {
@@ -22,9 +28,32 @@ func (f feed) wake() {
 	}
 }
 
+// listen follows the events, and reports a stream that makes no progress. It leaves that open, since the signers may only be slow.
+func (f feed) listen(ctx context.Context, s subject, after uint64, each func(client.NumberedEvent) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer f.report(ctx, s, nil)
+	defer cancel()
+	limit := cmp.Or(f.silence, silenceLimit)
+	silence := time.AfterFunc(limit, func() {
+		f.report(ctx, s, fmt.Errorf("it has made no progress for %v: too few signers answer, or agree on the next event in a form that this program can read", limit))
+	})
+	defer silence.Stop()
+	return f.Client.NumberedEvents(ctx, after, f.filter, func(e client.NumberedEvent) error {
+		silence.Stop() // a wait for the back end is not the stream's
+		defer silence.Reset(limit)
+		f.report(ctx, s, nil)
+		return each(e)
+	})
+}
+
 // read wakes the poster only at cursors, so that events which came together share a batch.
 func (f feed) read(ctx context.Context, after uint64) error {
-	return f.Client.NumberedEvents(ctx, after, f.filter, func(e client.NumberedEvent) error {
+	return f.listen(ctx, ofStream, after, func(e client.NumberedEvent) error {
+		if e.Deposit != nil {
+			for _, h := range f.heralds {
+				h.yield(e.Deposit)
+			}
+		}
 		if e.Cursor == nil {
 			return f.queues.add(ctx, messageOf(f.prefix, e), f.wake)
 		}
@@ -42,7 +71,7 @@ func (f feed) refill(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		err = f.Client.NumberedEvents(ctx, after, f.filter, func(e client.NumberedEvent) error {
+		err = f.listen(ctx, ofRefill, after, func(e client.NumberedEvent) error {
 			var more bool
 			if e.Cursor == nil {
 				more = f.queues.refill(treasury, e.Sequence, new(messageOf(f.prefix, e)))

@@ -1,20 +1,19 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"quorate/client"
-	"quorate/internal/base/sleep"
 	"quorate/internal/server/api/wire"
 )
 
 // The freezing of a deposit is in no stream of events, so that no back end can take it for a credit. The gateway reads each
 // treasury's list of screened deposits instead, and posts those that are still frozen, in order and at least once.
 //
-// These webhooks run beside the others, and never hold up a credit.
+// These webhooks run beside the others. A credit waits only for an open post about its own deposit: see [herald].
 
 const typeScreenedFrozen = "screened.frozen"
 
@@ -26,28 +25,34 @@ type frozenState struct {
 
 // FrozenHerald posts webhooks about frozen deposits.
 type FrozenHerald struct {
-	of   *Webhook // only for its client, endpoint and log
+	*herald
 	path string
 	frozenState
 	unstored bool
-	level    uint64 // the group's cursor before the last whole pass. A freezing moves that.
+	level    outlook // before the last whole pass
+}
+
+// An outlook changes whenever the key comes to see another frozen deposit.
+type outlook struct {
+	cursor   uint64 // the group's, which a freezing moves
+	listings uint64 // the digest of the treasuries that list the key
 }
 
 // NewFrozenHerald posts to a webhook's endpoint, and goes on from what the folder has.
 func NewFrozenHerald(s *State, of *Webhook) (*FrozenHerald, error) {
-	h := &FrozenHerald{of: of, path: s.Path(FrozenFile), frozenState: frozenState{of.eventsName(), map[uint32]uint64{}}}
+	h := &FrozenHerald{herald: newHerald(of, ofFrozen), path: s.Path(FrozenFile), frozenState: frozenState{of.eventsName(), map[uint32]uint64{}}}
 	return h, loadPolled(h.path, "frozen deposit", &h.frozenState, func() bool { return h.Events == of.eventsName() && h.After != nil })
 }
 
 func (h *FrozenHerald) run(ctx context.Context) error {
-	h.of.repeat(ctx, "frozen deposits", h.pass)
+	h.repeat(ctx, h.pass)
 	return nil
 }
 
 // pass posts all that is new. A treasury whose webhook the back end rejects holds up no other.
 func (h *FrozenHerald) pass(ctx context.Context) error {
-	now, err := timed(ctx, h.of.Client.Balance)
-	if err != nil || now.Cursor == h.level {
+	now, err := timed(ctx, h.outlook)
+	if err != nil || now == h.level {
 		return err
 	}
 	treasuries, failed := h.screening(ctx)
@@ -55,15 +60,24 @@ func (h *FrozenHerald) pass(ctx context.Context) error {
 		err := h.announce(ctx, treasury)
 		failed = cmp.Or(failed, err)
 		if holdsUpAll(err) {
-			sleep.For(ctx, askedWait(err))
+			failed = err // it says how long to wait
 			break
 		}
 	}
 	failed = cmp.Or(failed, h.store())
 	if failed == nil {
-		h.level = now.Cursor
+		h.level = now
 	}
 	return failed
+}
+
+func (h *FrozenHerald) outlook(ctx context.Context) (outlook, error) {
+	b, err := h.of.Client.Balance(ctx)
+	if err != nil || h.of.Client.Number() != client.All {
+		return outlook{cursor: b.Cursor}, err
+	}
+	all, err := h.of.Client.Listings(ctx)
+	return outlook{b.Cursor, all.Digest}, err
 }
 
 func timed[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
@@ -100,7 +114,7 @@ func (h *FrozenHerald) announce(ctx context.Context, treasury uint32) error {
 			return err
 		}
 		for _, d := range page.Screened {
-			if err := h.post(ctx, d); err != nil {
+			if err := h.tell(ctx, d); err != nil && !errors.Is(err, errCredited) {
 				return err
 			}
 			h.After[treasury], h.unstored = d.Number, true
@@ -114,16 +128,16 @@ func (h *FrozenHerald) announce(ctx context.Context, treasury uint32) error {
 	}
 }
 
-func (h *FrozenHerald) post(ctx context.Context, d client.ScreenedDeposit) error {
+func (h *FrozenHerald) tell(ctx context.Context, d client.ScreenedDeposit) error {
 	if d.Status != wire.Frozen {
 		return nil
 	}
 	id := "frz_" + d.Coin // a coin is frozen in one treasury, once
-	return h.of.Endpoint.post(ctx, id, bytes.TrimSpace(line(struct {
+	return h.post(ctx, d.Coin, id, struct {
 		ID   string                 `json:"id"`
 		Type string                 `json:"type"`
 		Data client.ScreenedDeposit `json:"data"`
-	}{id, typeScreenedFrozen, d})))
+	}{id, typeScreenedFrozen, d})
 }
 
 func (h *FrozenHerald) store() error {

@@ -30,13 +30,14 @@ const token = "0123456789abcdef"
 // world is seven real APIs in front of one stand-in group.
 type world struct {
 	*testing.T
-	group *apitest.Group
-	urls  []string
-	key   ed25519.PrivateKey        // of the next gateway
-	roll  int                       // its Config.RollCall
-	lies  atomic.Pointer[[2]string] // the first two signers say the second text in place of the first
-	lied  atomic.Int64
-	down  atomic.Int64 // so many signers fail, counted from the last
+	group  *apitest.Group
+	urls   []string
+	key    ed25519.PrivateKey        // of the next gateway
+	roll   int                       // its Config.RollCall
+	lies   atomic.Pointer[[2]string] // the first two signers say the second text in place of the first
+	lied   atomic.Int64
+	allLie atomic.Bool  // and not only the first two
+	down   atomic.Int64 // so many signers fail, counted from the last
 }
 
 func newWorld(t *testing.T) *world {
@@ -51,7 +52,7 @@ func newWorld(t *testing.T) *world {
 		s := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 			if i >= 7-int(w.down.Load()) {
 				panic(http.ErrAbortHandler)
-			} else if i < 2 {
+			} else if i < 2 || w.allLie.Load() {
 				rw = liar{rw, w}
 			}
 			signer.ServeHTTP(rw, r)

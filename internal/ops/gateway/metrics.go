@@ -81,11 +81,11 @@ func (s *server) collect(out chan<- prometheus.Metric) {
 	}
 	delivered := w.queues.progress()
 	gauge("webhook_cursor", "The back end has taken every event up to this one.", float64(delivered.start()))
-	gauge("webhooks_held_up", "Whether the last try to deliver a webhook failed.", truth.Value(w.problem.Load() != nil))
+	gauge("webhooks_held_up", "Whether the last try to deliver some kind of webhook failed, or their stream stands still.", truth.Value(w.delivery.heldUp() != nil))
 	gauge("unlisted_treasuries", "Treasuries whose webhooks wait, because they have dropped the key or the back end rejects them.", float64(len(delivered.unlisted())))
 	posts := prometheus.NewDesc(metricsPrefix+"webhook_posts_total", "Tries to post a webhook.", []string{"result"}, nil)
-	out <- prometheus.MustNewConstMetric(posts, prometheus.CounterValue, float64(w.taken.Load()), "taken")
-	out <- prometheus.MustNewConstMetric(posts, prometheus.CounterValue, float64(w.failed.Load()), "failed")
+	out <- prometheus.MustNewConstMetric(posts, prometheus.CounterValue, float64(w.delivery.taken.Load()), "taken")
+	out <- prometheus.MustNewConstMetric(posts, prometheus.CounterValue, float64(w.delivery.failed.Load()), "failed")
 }
 
 // unchecked describes no metric, or the registry would ask the group for them while the gateway starts.

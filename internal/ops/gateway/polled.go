@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,26 +10,11 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"quorate/internal/base/infile"
-	"quorate/internal/base/sleep"
 )
 
-// Unconfirmed and frozen deposits make no events, so their webhooks come from polls. This file has what the two share.
+// Unconfirmed and frozen deposits make no events, so their webhooks come from polls. This file and herald.go have what the two share.
 
 const pollEvery = 2 * time.Second
-
-// repeat runs a pass until ctx ends, and logs when passes begin and cease to fail.
-func (w *Webhook) repeat(ctx context.Context, subject string, pass func(context.Context) error) {
-	for failing, ok := false, true; ok; ok = sleep.For(ctx, pollEvery) {
-		err := pass(ctx)
-		switch {
-		case err != nil && !failing && ctx.Err() == nil:
-			w.Log.Warn("webhooks about "+subject+" are held up, and will be tried again", "error", err)
-		case err == nil && failing:
-			w.Log.Info("webhooks about " + subject + " are being delivered again")
-		}
-		failing = err != nil
-	}
-}
 
 // holdsUpAll reports whether a post has failed in a way that says nothing of its own message.
 func holdsUpAll(err error) bool {

@@ -13,7 +13,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"quorate/client"
-	"quorate/internal/base/sleep"
 	"quorate/internal/server/api/wire"
 )
 
@@ -24,7 +23,7 @@ import (
 //     even if that happens while the gateway is down.
 //   - A deposit is called dropped only if it has left the list, the group's events since have no credit for it, and it was never frozen.
 //
-// These webhooks run beside the others, and never hold up a credit.
+// These webhooks run beside the others. A credit waits only for an open post about its own deposit: see [herald].
 
 const (
 	// maxNotices bounds the deposits that are followed. While the back end is down, those that were dropped pile up.
@@ -60,7 +59,7 @@ type previewState struct {
 
 // Preview posts webhooks about unconfirmed deposits.
 type Preview struct {
-	of   *Webhook // only for its client, endpoint and log
+	*herald
 	path string
 	previewState
 	stored []byte // the deposits, as the file has them
@@ -68,14 +67,19 @@ type Preview struct {
 
 // NewPreview posts to a webhook's endpoint, and goes on from what the folder has.
 func NewPreview(s *State, of *Webhook) (*Preview, error) {
-	p := &Preview{of: of, path: s.Path(PreviewFile), previewState: previewState{Events: of.eventsName(), Deposits: map[string]*followed{}}}
+	p := &Preview{herald: newHerald(of, ofUnconfirmed), path: s.Path(PreviewFile), previewState: previewState{Events: of.eventsName(), Deposits: map[string]*followed{}}}
 	return p, loadPolled(p.path, "unconfirmed deposit", &p.previewState, func() bool {
 		return p.Events == of.eventsName() && p.Deposits != nil && !slices.Contains(slices.Collect(maps.Values(p.Deposits)), nil)
 	})
 }
 
 func (p *Preview) run(ctx context.Context) error {
-	p.of.repeat(ctx, "unconfirmed deposits", func(ctx context.Context) error { return errors.Join(p.poll(ctx), p.deliver(ctx)) })
+	p.repeat(ctx, func(ctx context.Context) error {
+		if err := p.poll(ctx); err != nil { // a notice may then be older than its deposit's credit
+			return err
+		}
+		return p.deliver(ctx)
+	})
 	return nil
 }
 
@@ -223,13 +227,16 @@ func (p *Preview) deliver(ctx context.Context) (failed error) {
 		if f.Taken {
 			continue
 		}
-		err := p.of.Endpoint.post(ctx, f.Notice.ID, bytes.TrimSpace(line(f.Notice)))
+		err := p.post(ctx, at, f.Notice.ID, f.Notice)
+		if errors.Is(err, errCredited) { // the next poll forgets it
+			continue
+		}
 		f.Taken, failed = err == nil, cmp.Or(failed, err)
 		if f.Taken && f.Notice.Type != typeSeen {
 			delete(p.Deposits, at)
 		}
 		if holdsUpAll(err) {
-			sleep.For(ctx, askedWait(err))
+			failed = err // it says how long to wait
 			break
 		}
 	}

@@ -133,7 +133,7 @@ type healthReport struct {
 	Unlisted      []uint32 `json:"unlisted,omitempty"`      // but for those of these treasuries, which have dropped the key
 }
 
-// health answers 503 unless the group gives checked answers to this key, and the last webhook was taken.
+// health answers 503 unless the group gives checked answers to this key, and no kind of webhook is held up.
 func health(c *call) error {
 	group := c.client.Charter()
 	report := healthReport{Group: group.Address(), Fingerprint: fmt.Sprintf("%x", group.Fingerprint())}
@@ -152,9 +152,7 @@ func health(c *call) error {
 	if w := c.server.Webhook; w != nil {
 		taken := w.queues.progress()
 		report.WebhookCursor, report.Unlisted = new(taken.start()), taken.unlisted()
-		if problem := w.problem.Load(); problem != nil {
-			report.Problems = append(report.Problems, "webhooks: "+*problem)
-		}
+		report.Problems = append(report.Problems, w.delivery.heldUp()...)
 	}
 	status := http.StatusServiceUnavailable
 	if report.Ready = len(report.Problems) == 0; report.Ready {

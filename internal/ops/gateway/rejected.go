@@ -27,6 +27,11 @@ type parked struct {
 	events []event
 	err    error
 	tried  time.Time
+	asked  time.Time // the back end has asked for no try before then
+}
+
+func (p parked) due() bool {
+	return time.Since(p.tried) >= retryParkedEvery && time.Since(p.asked) >= 0
 }
 
 // blamesMessage reports whether failed tries suggest that other messages would be taken.
@@ -51,7 +56,7 @@ func (w *Webhook) parkRejected(ctx context.Context, events []event, rejected err
 		parts[e.treasury] = append(parts[e.treasury], e)
 	}
 	if len(order) == 1 {
-		w.parked = append(w.parked, parked{parts[order[0]], rejected, time.Now()})
+		w.parked = append(w.parked, parked{parts[order[0]], rejected, time.Now(), time.Now().Add(askedWait(rejected))})
 		w.queues.park(order[0])
 		return nil
 	}
@@ -65,23 +70,30 @@ func (w *Webhook) parkRejected(ctx context.Context, events []event, rejected err
 
 // retryParked tries the messages that are due, until one fails. It returns errUnparked if any was taken.
 func (w *Webhook) retryParked(ctx context.Context) (unparked error) {
-	for len(w.parked) > 0 && time.Since(w.parked[0].tried) >= retryParkedEvery {
-		p := w.parked[0]
-		w.parked = w.parked[1:]
-		p.err = w.try(ctx, w.pack(p.events))
+	for {
+		i := slices.IndexFunc(w.parked, parked.due)
+		if i < 0 {
+			return unparked
+		}
+		p := w.parked[i]
+		w.parked = slices.Delete(w.parked, i, i+1)
+		m := w.pack(p.events)
+		p.err = w.send(ctx, m.ID, m.text)
 		if tooMuch(p.events, p.err) { // the rest come again once these are taken
 			p.events = halfOf(p.events).fitting(p.events)
 		}
 		if p.err != nil {
+			p.asked = time.Now().Add(askedWait(p.err))
 			w.parked = append(w.parked, p)
-			w.parked[0].tried = time.Now() // so failures cost the other treasuries one try at a time
-			break
+			for i := range w.parked { // so failures cost the other treasuries one try at a time
+				w.parked[i].tried = time.Now()
+			}
+			return unparked
 		}
 		last := p.events[len(p.events)-1]
 		w.queues.pass(last.treasury, last.Sequence)
 		unparked = errUnparked
 	}
-	return unparked
 }
 
 func (w *Webhook) isParked(treasury uint32) bool {

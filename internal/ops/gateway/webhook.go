@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"quorate/client"
@@ -90,12 +89,13 @@ type Webhook struct {
 	Batch    int // the most events in a message of the type "batch", or 0 for a message each
 	Log      *slog.Logger
 
-	queues        queues
-	room          room
-	parked        []parked // the next to be tried is first
-	storedAt      time.Time
-	problem       atomic.Pointer[string] // nil unless the last try failed
-	taken, failed atomic.Uint64          // posts
+	queues   queues
+	room     room
+	parked   []parked // the next to be tried is first
+	storedAt time.Time
+	delivery delivery
+	heralds  []*herald
+	silence  time.Duration // 0 for silenceLimit
 }
 
 // run returns an error only if the cursor is not one of the group's. Going on from another would skip events.
@@ -110,7 +110,7 @@ func (w *Webhook) run(ctx context.Context) error {
 		case client.CodeConflict: // other treasuries are to be followed now
 			pause = firstRetry
 		default:
-			w.complain(ctx, err)
+			w.report(ctx, ofEvents, err)
 		}
 		if !sleep.For(ctx, pause) {
 			return w.Cursor.store(w.queues.progress())
@@ -198,9 +198,9 @@ func (w *Webhook) deliver(ctx context.Context, events []event) error {
 		return err
 	}
 	if len(w.parked) > 0 {
-		w.complain(ctx, slices.MinFunc(w.parked, func(a, b parked) int { return cmp.Compare(a.events[0].Sequence, b.events[0].Sequence) }).err)
-	} else if w.problem.Swap(nil) != nil {
-		w.Log.Info("webhooks are being delivered again", "cursor", w.queues.progress().start())
+		w.report(ctx, ofEvents, slices.MinFunc(w.parked, func(a, b parked) int { return cmp.Compare(a.events[0].Sequence, b.events[0].Sequence) }).err)
+	} else {
+		w.report(ctx, ofEvents, nil)
 	}
 	return w.retryParked(ctx)
 }
@@ -247,33 +247,14 @@ func (w *Webhook) postAll(ctx context.Context, events []event) error {
 func (w *Webhook) post(ctx context.Context, events []event) error {
 	m, began, pause := w.pack(events), time.Now(), firstRetry
 	for tries := 1; ; tries++ {
-		err := w.try(ctx, m)
+		err := w.send(ctx, m.ID, m.text)
 		if err == nil || tooMuch(events, err) || w.Client.Number() == client.All && blamesMessage(err, tries, time.Since(began)) {
 			return err
 		}
-		w.complain(ctx, err)
+		w.report(ctx, ofEvents, err)
 		if !sleep.For(ctx, max(pause, askedWait(err))) {
 			return ctx.Err()
 		}
 		pause = min(2*pause, lastRetry)
-	}
-}
-
-func (w *Webhook) try(ctx context.Context, m event) error {
-	if err := w.Endpoint.post(ctx, m.ID, m.text); err != nil {
-		w.failed.Add(1)
-		return fmt.Errorf("%s was not taken: %w", m.ID, err)
-	}
-	w.taken.Add(1)
-	return nil
-}
-
-// complain shows a problem in the gateway's health, and logs it if it is news.
-func (w *Webhook) complain(ctx context.Context, err error) {
-	if ctx.Err() != nil {
-		return
-	}
-	if before := w.problem.Swap(new(err.Error())); before == nil || *before != err.Error() {
-		w.Log.Warn("webhooks are held up, and will be tried again", "error", err)
 	}
 }

@@ -1,0 +1,11 @@
+# The example back end couldn't reconcile after a return
+
+**Found by** a tester who sent one frozen deposit back.
+
+**How it showed.** From then on, `reconcile` always reported missing money, though the audit passed.
+
+**Cause.** It added up every row's fee. A return's fee comes out of the frozen coin, which was never in the balance.
+
+**Fix.** It leaves those out, and the manual says to add up `change`.
+
+**Test.** `TestTheExampleReconcilesAfterAFrozenDepositIsSentBack`.
