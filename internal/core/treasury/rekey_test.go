@@ -112,7 +112,10 @@ func TestAnIdleGroupMakesTheEpochsThatMoveItsScreenedDeposits(t *testing.T) {
 	w, coins := groupUnder(7, 2, screensDeposits), frozenCoins{}
 	coins.add(w, 1, 10_000)
 	require.True(t, w.Settle(1000))
+	listed := func() int { return len(must(must(w.Account(1)).Screened(0, 10_000))) }
+	require.Equal(t, 128, listed())
 	switchPlan(w)
+	require.Equal(t, 1000, listed())
 	epochs := 0
 	for ; w.Busy(); epochs++ {
 		w.Step()

@@ -89,11 +89,18 @@ func (a Account) FindScreened(coin bitcoin.Outpoint) (found []Screened, err erro
 	return found, nil
 }
 
+// denseRows is [scatteredRows] for pages that lie together on the disk.
+const denseRows = 1000
+
 // Screened returns the screened deposits whose numbers are above one and up to another, oldest first. A call does
 // bounded work, so it may return fewer.
 func (a Account) Screened(after, until uint64) (page []Screened, err error) {
 	defer paged.Catch(&err)
-	for last := min(until, a.screening.count); after < last && len(page) < scatteredRows; after++ {
+	most := scatteredRows
+	if a.agreed.has(denseKeys) {
+		most = denseRows
+	}
+	for last := min(until, a.screening.count); after < last && len(page) < most; after++ {
 		page = append(page, a.shown(a.getScreened(after+1)))
 	}
 	return page, nil

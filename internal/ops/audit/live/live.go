@@ -142,14 +142,9 @@ func (r *run) readLedger(ctx context.Context, each, alive func()) (*arrivals, er
 	if err := r.readSuccessors(ctx); err != nil { // only now, since a sweep follows its approval
 		return nil, err
 	}
-	frozen := map[uint32]map[bitcoin.Outpoint][]byte{}
-	for treasury := range r.successors {
-		if r.Screened == nil {
-			break
-		}
-		if frozen[treasury], err = r.readFrozen(ctx, treasury, alive); err != nil {
-			return nil, err
-		}
+	frozen, err := r.readAllFrozen(ctx, alive)
+	if err != nil {
+		return nil, err
 	}
 	present := r.Charter.Wallet()
 	if r.Wallet != nil { // likewise
