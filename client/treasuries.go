@@ -3,9 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/url"
-	"slices"
 	"strconv"
 
 	"quorate/internal/core/request"
@@ -51,46 +49,40 @@ func (g *group) reach() uint32 {
 }
 
 // Treasuries returns a page of the treasuries that the key may read, from a number on. The limit is at most
-// 1,000, and 0 means 100. Each balance lies between two that honest signers gave during the call.
+// 1,000, and 0 means 100. Each sum lies between two that honest signers gave during the call.
 func (c *Client) Treasuries(ctx context.Context, from uint32, limit int) (Treasuries, error) {
 	q := asking[Treasuries](message{path: "treasuries", query: pageQuery("from", uint64(from), limit)})
 	var page Treasuries
 	var shapes tally[string]
-	weakQuorum, balances, found := c.charter.WeakQuorum(), map[string][]spans[int64]{}, false
+	weakQuorum, seen, found := c.charter.WeakQuorum(), map[string][]readings{}, false
 	q.heard = func(signer int, told Treasuries) {
 		if len(told.Treasuries) > cmp.Or(limit, wire.DefaultPage) {
 			return
 		}
-		shape := withoutBalances(told)
+		shape := shapeOf(told)
+		if seen[shape] == nil {
+			seen[shape] = make([]readings, len(told.Treasuries))
+		}
 		page, found = told, shapes.add(signer, shape) >= weakQuorum
 		for i := range told.Treasuries {
-			if i == len(balances[shape]) {
-				balances[shape] = append(balances[shape], spans[int64]{})
-			}
-			balances[shape][i].add(signer, told.Treasuries[i].Balance)
-			balance, ok := balances[shape][i].middle(weakQuorum)
-			page.Treasuries[i].Balance, found = balance, found && ok
+			settled := seen[shape][i].merge(signer, &page.Treasuries[i], weakQuorum)
+			found = found && settled
 		}
 	}
-	q.forget = func() { clear(shapes); clear(balances) }
+	q.forget = func() { clear(shapes); clear(seen) }
 	q.need = func() int {
 		if found {
 			return 0
 		}
-		return max(1, weakQuorum-len(shapes))
+		if len(shapes) < weakQuorum {
+			return weakQuorum - len(shapes)
+		}
+		return max(1, c.counts().panel-len(shapes))
 	}
 	if err := consult(ctx, c.Treasury(All), q); err != nil {
 		return Treasuries{}, err
 	}
 	return page, nil
-}
-
-func withoutBalances(page Treasuries) string {
-	page.Treasuries = slices.Clone(page.Treasuries)
-	for i := range page.Treasuries {
-		page.Treasuries[i].Balance = 0
-	}
-	return fmt.Sprintf("%#v", page)
 }
 
 func pageQuery(start string, at uint64, limit int) url.Values {

@@ -6,6 +6,8 @@
 
 **Cause.** It added up every row's fee. A return's fee comes out of the frozen coin, which was never in the balance.
 
-**Fix.** It leaves those out, and the manual says to add up `change`.
+A second tester found the same after another requester's payment, and after a sweep, neither of which it counted.
 
-**Test.** `TestTheExampleReconcilesAfterAFrozenDepositIsSentBack`.
+**Fix.** It leaves a return's fee out, counts those two, and the manual says to add up `change`.
+
+**Test.** `TestTheExampleReconcilesMovesThatItDidNotAskFor`.

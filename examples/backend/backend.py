@@ -223,17 +223,22 @@ class BackEnd:
             sum(row[3] for row in ours if row[0] == kind) for kind in ("deposit", "confirmed")
         )
         # A payment to the treasury's own home costs it only the fee, and is no deposit.
-        paid -= sum(
-            m["amount"] for m in moves if m["kind"] == "payment" and m["change"] == -m["fee"]
-        )
+        payments = [m for m in moves if m["kind"] == "payment"]
+        paid -= sum(m["amount"] for m in payments if "id" in m and m["change"] == -m["fee"])
+        # What has left without this back end's asking. Another requester's row shows no id.
+        unasked = {
+            "paid for others": [m for m in payments if "id" not in m and m["change"] != -m["fee"]],
+            "swept": [m for m in moves if m["kind"] == "sweep"],
+            "written off": [m for m in moves if m["kind"] == "write_off"],
+        }
+        gone = {how: sum(m["amount"] for m in rows) for how, rows in unasked.items()}
         opening = self.call("statement?limit=1")["opening"]
         # A return's fee comes out of its frozen deposit, which was never in the balance.
         fees = sum(m["fee"] for m in moves if m["kind"] != "return")
         closing = moves[-1]["balance"] if moves else opening
         sums = f"{opening} at first + {deposited} deposited - {paid} paid - {fees} in fees"
-        if written_off := sum(m["amount"] for m in moves if m["kind"] == "write_off"):
-            sums += f" - {written_off} written off"
-        if opening + deposited - paid - fees - written_off != closing:
+        sums += "".join(f" - {amount} {how}" for how, amount in gone.items() if amount)
+        if opening + deposited - paid - fees - sum(gone.values()) != closing:
             raise Problem(f"the treasury holds {closing}, and not {sums}")
         return f"{sums} = {closing}"
 

@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"path"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -196,6 +197,15 @@ func TestTheClientAndTheGatewayReadTheLargestPage(t *testing.T) {
 		}
 		requireSame(t, p, got)
 	}
+}
+
+func TestTheClientPassesOnEveryFieldOfATreasury(t *testing.T) {
+	one := full[wire.Treasury]("Successors")
+	one.Successors = addresses(0, 2)
+	want := wire.Treasuries{Treasuries: slices.Repeat([]wire.Treasury{one}, wire.MaxPage)}
+	got, err := connect(t, fewSigners, map[string]any{"treasuries": want}).Treasuries(patient(t), 0, wire.MaxPage)
+	require.NoError(t, err)
+	requireSame(t, want, got)
 }
 
 func TestTheClientReadsTheLargestRules(t *testing.T) {

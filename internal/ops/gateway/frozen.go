@@ -55,7 +55,11 @@ func (h *FrozenHerald) pass(ctx context.Context) error {
 	if err != nil || now == h.level {
 		return err
 	}
-	treasuries, failed := h.screening(ctx)
+	treasuries, err := h.withNews(ctx)
+	if err != nil {
+		return err
+	}
+	var failed error
 	for _, treasury := range treasuries {
 		err := h.announce(ctx, treasury)
 		failed = cmp.Or(failed, err)
@@ -80,10 +84,19 @@ func (h *FrozenHerald) outlook(ctx context.Context) (outlook, error) {
 	return outlook{b.Cursor, all.Digest}, err
 }
 
-func timed[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
-	defer cancel()
-	return call(ctx)
+// withNews returns the treasuries that have frozen a deposit after the last that was dealt with.
+func (h *FrozenHerald) withNews(ctx context.Context) (treasuries []uint32, _ error) {
+	all, err := h.screening(ctx)
+	if err != nil {
+		return nil, err
+	}
+	counts, err := screenedCounts(ctx, h.of.Client, all)
+	for _, treasury := range all {
+		if counts[treasury] > h.After[treasury] {
+			treasuries = append(treasuries, treasury)
+		}
+	}
+	return treasuries, err
 }
 
 // screening returns the gateway's treasuries that may have frozen a deposit.

@@ -36,8 +36,9 @@ type world struct {
 	roll   int                       // its Config.RollCall
 	lies   atomic.Pointer[[2]string] // the first two signers say the second text in place of the first
 	lied   atomic.Int64
-	allLie atomic.Bool  // and not only the first two
-	down   atomic.Int64 // so many signers fail, counted from the last
+	allLie atomic.Bool                         // and not only the first two
+	before atomic.Pointer[func(*http.Request)] // runs before each call is served
+	down   atomic.Int64                        // so many signers fail, counted from the last
 }
 
 func newWorld(t *testing.T) *world {
@@ -54,6 +55,9 @@ func newWorld(t *testing.T) *world {
 				panic(http.ErrAbortHandler)
 			} else if i < 2 || w.allLie.Load() {
 				rw = liar{rw, w}
+			}
+			if before := w.before.Load(); before != nil {
+				(*before)(r)
 			}
 			signer.ServeHTTP(rw, r)
 		}))

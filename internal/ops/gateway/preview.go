@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -87,13 +88,11 @@ func outpointOf(txid string, index uint32) string { return fmt.Sprint(txid, ":",
 
 // poll brings the notices up to date.
 func (p *Preview) poll(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
-	defer cancel()
-	before, err := p.of.Client.Balance(ctx)
+	before, err := timed(ctx, p.of.Client.Balance)
 	if err != nil {
 		return err
 	}
-	now, err := p.of.Client.Unconfirmed(ctx)
+	now, err := timed(ctx, p.of.Client.Unconfirmed)
 	if err != nil {
 		return err
 	}
@@ -123,37 +122,32 @@ func (p *Preview) see(d client.UnconfirmedDeposit) {
 
 // settle finds out what became of deposits that have left the list. One that a full list may omit is left open.
 func (p *Preview) settle(ctx context.Context, gone map[string]*followed, omitted int64) error {
-	treasuries := map[uint32]bool{}
-	for _, f := range gone {
-		treasuries[f.Notice.Data.Treasury] = true
-	}
 	if len(gone) == 0 {
 		return nil
 	}
-	after, err := p.of.Client.Balance(ctx)
+	if err := p.forgetCredited(ctx, treasuriesOf(gone)); err != nil {
+		return err
+	}
+	maps.DeleteFunc(gone, func(at string, f *followed) bool { return p.Deposits[at] == nil || f.Notice.Type != typeSeen })
+	counts, err := screenedCounts(ctx, p.of.Client, treasuriesOf(gone))
 	if err != nil {
 		return err
 	}
-	for treasury := range treasuries {
-		if err := p.forgetCredited(ctx, treasury, after.Cursor); err != nil {
-			return err
+	outpoints := slices.Collect(maps.Keys(gone))
+	statuses, err := readEach(ctx, outpoints, func(ctx context.Context, at string) (string, error) {
+		if d := gone[at].Notice.Data; counts[d.Treasury] > 0 {
+			return p.screenedStatus(ctx, d)
 		}
-	}
-	screens, err := p.screening(ctx, gone)
+		return "", nil
+	})
 	if err != nil {
 		return err
 	}
-	for at, f := range gone {
-		if p.Deposits[at] == nil || f.Notice.Type != typeSeen {
-			continue
-		}
-		d := f.Notice.Data
-		switch status, err := p.screenedStatus(ctx, d, screens[d.Treasury]); {
-		case err != nil:
-			return err
-		case status == wire.Released: // since the events were read
+	for i, at := range outpoints {
+		switch d := gone[at].Notice.Data; {
+		case statuses[i] == wire.Released: // since the events were read
 			delete(p.Deposits, at)
-		case status != "":
+		case statuses[i] != "":
 			p.Deposits[at] = newNotice(typeFrozen, d)
 		case d.ExpectedAmount > omitted:
 			d.Confirmations, d.Dropped = 0, true
@@ -163,55 +157,71 @@ func (p *Preview) settle(ctx context.Context, gone map[string]*followed, omitted
 	return nil
 }
 
-// screening says which treasuries have ever frozen a deposit, of those whose deposits are gone and not credited.
-func (p *Preview) screening(ctx context.Context, gone map[string]*followed) (map[uint32]bool, error) {
-	screens := map[uint32]bool{}
-	for at, f := range gone {
-		treasury := f.Notice.Data.Treasury
-		if _, asked := screens[treasury]; asked || p.Deposits[at] == nil {
-			continue
-		}
-		b, err := p.of.Client.Treasury(treasury).Balance(ctx)
-		if err != nil {
-			return nil, err
-		}
-		screens[treasury] = b.Screened > 0
+func treasuriesOf(deposits map[string]*followed) []uint32 {
+	treasuries := map[uint32]bool{}
+	for _, f := range deposits {
+		treasuries[f.Notice.Data.Treasury] = true
 	}
-	return screens, nil
+	return slices.Collect(maps.Keys(treasuries))
 }
 
 // screenedStatus returns "" for a deposit that was never frozen.
-func (p *Preview) screenedStatus(ctx context.Context, d client.UnconfirmedDeposit, treasuryScreens bool) (string, error) {
-	if !treasuryScreens {
-		return "", nil
-	}
-	found, err := p.of.Client.Treasury(d.Treasury).ScreenedDeposit(ctx, outpointOf(d.TxID, d.Index))
+func (p *Preview) screenedStatus(ctx context.Context, d client.UnconfirmedDeposit) (string, error) {
+	found, err := timed(ctx, func(ctx context.Context) (client.ScreenedDeposit, error) {
+		return p.of.Client.Treasury(d.Treasury).ScreenedDeposit(ctx, outpointOf(d.TxID, d.Index))
+	})
 	if err != nil && explain(err).Code == client.CodeNotFound {
 		return "", nil
 	}
 	return found.Status, err
 }
 
+// forgetCredited reads some treasuries' events up to the present.
+func (p *Preview) forgetCredited(ctx context.Context, treasuries []uint32) error {
+	now, err := timed(ctx, p.of.Client.Balance)
+	if err != nil {
+		return err
+	}
+	ended, err := readEach(ctx, treasuries, func(ctx context.Context, treasury uint32) ([]string, error) {
+		return p.ended(ctx, treasury, now.Cursor)
+	})
+	for _, at := range slices.Concat(ended...) {
+		delete(p.Deposits, at)
+	}
+	return err
+}
+
 var errReached = errors.New("the events have reached the cursor")
 
-// forgetCredited reads a treasury's events up to a cursor. If the key may no longer read them, nothing more can be said of its deposits.
-func (p *Preview) forgetCredited(ctx context.Context, treasury uint32, until uint64) error {
+// ended returns those of a treasury's deposits that its events up to a cursor credit. If the key may no longer read those,
+// nothing more can be said of any, and it returns them all.
+func (p *Preview) ended(ctx context.Context, treasury uint32, until uint64) (outpoints []string, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(defaultTimeout, cancel) // there may be days of events
+	defer silence.Stop()
 	err := p.of.Client.Treasury(treasury).Events(ctx, p.Cursor, client.Filter{Statuses: []client.Status{}, Deposits: true}, func(e client.Event) error {
-		if e.Deposit != nil {
-			delete(p.Deposits, outpointOf(e.Deposit.TxID, e.Deposit.Index))
-		} else if e.Cursor != nil && *e.Cursor >= until {
+		silence.Reset(defaultTimeout)
+		if e.Cursor != nil && *e.Cursor >= until {
 			return errReached
+		}
+		if d := e.Deposit; d != nil && p.Deposits[outpointOf(d.TxID, d.Index)] != nil {
+			outpoints = append(outpoints, outpointOf(d.TxID, d.Index))
 		}
 		return nil
 	})
 	switch code := explain(err).Code; {
 	case errors.Is(err, errReached):
 	case code == client.CodeUnknownRequester || code == client.CodeCursorAhead:
-		maps.DeleteFunc(p.Deposits, func(_ string, f *followed) bool { return f.Notice.Data.Treasury == treasury })
+		for at, f := range p.Deposits {
+			if f.Notice.Data.Treasury == treasury {
+				outpoints = append(outpoints, at)
+			}
+		}
 	default:
-		return err
+		return nil, err
 	}
-	return nil
+	return outpoints, nil
 }
 
 // deliver tries each notice that the back end has yet to take, those of drops first. An answer to one holds up no other.

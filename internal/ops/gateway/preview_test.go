@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -16,6 +17,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
 
@@ -145,4 +147,46 @@ func TestEachAnnouncedDepositEndsAsCreditedOrAsDropped(t *testing.T) {
 
 	w.nodesHave(lost)
 	require.Equal(t, []string{"unconfirmed.dropped 50:0", "unconfirmed.seen 102:1"}, p.round(false))
+}
+
+// One after another, the reads of a thousand treasuries outlasted a poll's time, and it began again for ever.
+func TestAPollReadsItsTreasuriesSideBySide(t *testing.T) {
+	const treasuries = 5
+	w := newWorld(t)
+	w.group.Create(slices.Repeat([]*charter.Policy{&w.group.Charter().Policy}, treasuries)...)
+	var arrivals []ledger.Arrival
+	for n := range uint32(treasuries) {
+		arrivals = append(arrivals, w.arrival(n, 101+bitcoin.Amount(n), 0))
+	}
+	w.nodesHave(arrivals...)
+	c, state := w.client(client.All), openState(t)
+	cursor, err := state.Cursor(c, 0)
+	w.must(err)
+	p, err := NewPreview(state, &Webhook{Client: c, Cursor: cursor})
+	w.must(err)
+	w.must(p.poll(t.Context()))
+
+	var mu sync.Mutex
+	asked, all := map[string]bool{}, make(chan struct{})
+	w.before.Store(new(func(r *http.Request) { // no treasury's events come until all have been asked for
+		if !strings.HasSuffix(r.URL.Path, "/events") {
+			return
+		}
+		mu.Lock()
+		if !asked[r.URL.Path] && len(asked) == treasuries-1 {
+			close(all)
+		}
+		asked[r.URL.Path] = true
+		mu.Unlock()
+		select {
+		case <-all:
+		case <-r.Context().Done():
+		}
+	}))
+	w.nodesHave()
+	w.must(p.poll(t.Context()))
+	require.Len(t, p.Deposits, treasuries)
+	for _, f := range p.Deposits {
+		require.Equal(t, typeDropped, f.Notice.Type)
+	}
 }
