@@ -24,9 +24,7 @@ CASES = json.loads(gzip.decompress(Path(__file__).with_name("largest.json.gz").r
 
 #: What the client leaves out of a result: it explains errors itself, and `adopted` is for audits.
 LEFT_OUT = {"error", "adopted"}
-#: Events that come only to a stream that asks for them, which this client never does.
-UNASKED: set[str] = set()
-EVENTS = [line for line in CASES["events"] if not UNASKED & line.keys()]
+EVENTS = CASES["events"]
 
 
 def received(answer: Any) -> Any:
