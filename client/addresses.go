@@ -41,7 +41,8 @@ func (c *Client) DepositAddresses(ctx context.Context, first uint32, count int) 
 	case uint64(first)+uint64(count)-1 > uint64(now.Policy.Addresses):
 		return nil, request.Errorf(CodeNotFound, "index", "the group watches %d addresses of this treasury: have the operators raise the policy's addresses", now.Policy.Addresses)
 	}
-	present := AddressesOf(c.Committee()) // after the read, which has brought the committee up to date
+	committee := c.Committee() // after the read, which has brought it up to date
+	present := &Addresses{committee.Charter.Network, committee.Wallet()}
 	list := make([]DepositAddress, count)
 	for i := range list {
 		a := &list[i]
@@ -59,14 +60,9 @@ type Addresses struct {
 	wallet  *bitcoin.Wallet
 }
 
-// AddressesOf returns the addresses of a committee's wallet. The group may have a later one by now: a program that can
-// reach it should use [Client.DepositAddresses].
-func AddressesOf(c *Committee) *Addresses {
-	return &Addresses{c.Charter.Network, c.Wallet()}
-}
-
 // AddressesIn returns the addresses of any wallet that the group has had up to a committee. The founders' is 0.
-// It fails for one that is closed.
+// It fails for one that the committee shows to be closed. The group may have closed it since, and payments to it would then not
+// be credited: a program that can reach the group should use [Client.DepositAddresses].
 func AddressesIn(c *Committee, wallet int) (*Addresses, error) {
 	if wallet < 0 || wallet > c.Wallet().Number() {
 		return nil, fmt.Errorf("there is no wallet %d: the chain of eras leads to wallet %d", wallet, c.Wallet().Number())
@@ -76,12 +72,6 @@ func AddressesIn(c *Committee, wallet int) (*Addresses, error) {
 	}
 	return &Addresses{c.Charter.Network, c.Wallet().At(wallet)}, nil
 }
-
-// NewAddresses returns the addresses of the founders' wallet.
-//
-// Deprecated: After a change of the wallet, retired keys can spend from its addresses, and once it is closed they are not credited.
-// Use [Client.DepositAddresses], or [AddressesOf].
-func NewAddresses(c *Charter) *Addresses { return &Addresses{c.Network, c.Wallet()} }
 
 // Wallet returns the number of the wallet.
 func (a *Addresses) Wallet() int { return a.wallet.Number() }

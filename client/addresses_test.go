@@ -20,13 +20,17 @@ func TestAddressesAreFixed(t *testing.T) {
 	if err != nil || len(vectors) == 0 {
 		t.Fatal(err)
 	}
+	addresses, err := client.AddressesIn(c.Founding(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
 	for line := range strings.Lines(string(vectors)) {
 		var treasury, index uint32
 		var want string
 		if _, err := fmt.Sscan(line, &treasury, &index, &want); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := client.NewAddresses(c).Address(treasury, index); got != want && (want != "none" || err == nil) {
+		if got, err := addresses.Address(treasury, index); got != want && (want != "none" || err == nil) {
 			t.Errorf("address %d of treasury %d is %q, not %s: %v", index, treasury, got, want, err)
 		}
 	}

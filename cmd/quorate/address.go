@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -12,7 +10,6 @@ import (
 	"quorate/client"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
-	"quorate/internal/server/host"
 )
 
 func init() {
@@ -20,11 +17,13 @@ func init() {
 	var count uint32
 	var wallet int
 	var offline bool
+	var roll rollFlags
 	cmd := &cobra.Command{
 		Use:   "address INDEX",
 		Short: "Derive one of the treasury's deposit addresses",
 		Long: `Derive one of the treasury's deposit addresses in its present wallet, from the charter and the chain of eras.
 It needs no key. It asks the signers only for that chain, which proves itself, so none can substitute an address.
+It fails unless a quorum says that the chain is the latest, since a payment to a closed wallet is not credited.
 
 They count from 1, and index 0 is the treasury's home. The group sees a payment to one once the
 treasury exists, and its policy's addresses is at least the index.`,
@@ -41,8 +40,10 @@ treasury exists, and its policy's addresses is at least the index.`,
 				return usageError("an address belongs to one treasury: name its number")
 			}
 			c, named := t.Committee(), cmd.Flags().Changed("wallet")
-			if !offline { // even a wallet that the file has may be closed by now
-				if c, err = latestCommittee(cmd.Context(), t); err != nil {
+			if offline && !named {
+				return usageError("--offline needs --wallet N, since only the group knows its present wallet; 'quorate members show' names it, and the first is 0")
+			} else if !offline { // even a wallet that the file has may be closed by now
+				if c, err = latestCommittee(cmd.Context(), roll, t); err != nil {
 					return err
 				}
 			}
@@ -59,22 +60,21 @@ treasury exists, and its policy's addresses is at least the index.`,
 	f.bind(cmd)
 	cmd.Flags().Uint32Var(&count, "count", 1, "how many addresses, from that one on")
 	cmd.Flags().IntVar(&wallet, "wallet", 0, "derive them in the wallet with this `number`, to look up an old address (default: the present one)")
-	cmd.Flags().BoolVar(&offline, "offline", false, "ask no signer, and go by the chain of eras beside the charter")
+	cmd.Flags().BoolVar(&offline, "offline", false, "ask no signer; you must know that --wallet is still open")
+	roll.bind(cmd)
 	root.AddCommand(cmd)
 }
 
-// latestCommittee asks the signers for the chain of eras, and keeps it if it can. If none answers, it says so and goes by the file.
-func latestCommittee(ctx context.Context, t *directory.Treasury) (*charter.Committee, error) {
-	known := t.Committee()
-	c, err := host.FetchCommittee(ctx, t)
-	switch {
-	case errors.Is(err, context.DeadlineExceeded):
-		fmt.Fprintf(os.Stderr, "No signer answers, so this goes by %s, which leads to wallet %d. The group may have a later wallet.\n", t.ErasFile, known.Wallet().Number())
-		return known, nil
-	case err == nil && c.Era() > known.Era():
+// latestCommittee returns the present members, and keeps their chain of eras if it can.
+func latestCommittee(ctx context.Context, roll rollFlags, t *directory.Treasury) (*charter.Committee, error) {
+	c, err := roll.present(ctx, t)
+	if c.Era() > t.Committee().Era() {
 		_ = c.SaveChain(t.ErasFile) // a folder that can't be written only costs the next run a fetch
 	}
-	return c, err
+	if err != nil {
+		return nil, fmt.Errorf("%w. If you know which wallet is open, as for a group that has yet to start, give --offline --wallet N", err)
+	}
+	return c, nil
 }
 
 func printAddresses(f *treasuryFlags, addresses *client.Addresses, first, count uint32) (err error) {

@@ -172,9 +172,7 @@ func (s session) explainUnknownKey(err error, needsSeat bool) error {
 	return err
 }
 
-func (f *clientFlags) bindRollCall(cmd *cobra.Command) {
-	cmd.Flags().IntVar(&f.rollCall, "roll-call", 0, "how many `members` must confirm that the members haven't changed, if a quorum is out of reach; fewer is less safe")
-}
+func (f *clientFlags) bindRollCall(cmd *cobra.Command) { rollCallFlag(cmd, &f.rollCall) }
 
 // findSeat brings the members up to date if an operator's key file has the key of none, as a newcomer's has in a folder
 // without the latest chain of eras. Several commands choose what to do by that before they call the group.

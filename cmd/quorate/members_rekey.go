@@ -9,13 +9,13 @@ import (
 
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/members"
-	"quorate/internal/server/host"
 )
 
 func membersRekeyCommand() *cobra.Command {
 	var f treasuryFlags
 	var keyFile, cardFile string
 	var lock keys.Lock
+	var roll rollFlags
 	var more walletFlags
 	cmd := &cobra.Command{
 		Use: "rekey", Short: "Make your key for the group's next wallet, and its card", Args: cobra.NoArgs,
@@ -28,9 +28,9 @@ Keep your old wallet keys: the group needs them to spend from its old addresses.
 			if err != nil {
 				return err
 			}
-			c, err := host.FetchCommittee(cmd.Context(), t)
+			c, err := roll.present(cmd.Context(), t)
 			if err != nil {
-				return classify(err)
+				return err
 			}
 			others, err := more.load(&lock)
 			if err != nil {
@@ -62,5 +62,6 @@ Keep your old wallet keys: the group needs them to spend from its old addresses.
 	cmd.Flags().StringVar(&cardFile, "card", "", "`file` to write the card to (default: NAME.wallet-N.card in the folder)")
 	passphraseFlag(cmd, &lock)
 	more.bind(cmd)
+	roll.bind(cmd)
 	return cmd
 }

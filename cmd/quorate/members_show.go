@@ -15,7 +15,6 @@ import (
 	"quorate/internal/ops/members"
 	"quorate/internal/ops/review"
 	"quorate/internal/server/api/wire"
-	"quorate/internal/server/host"
 )
 
 // seatReport is who holds a seat, and that signer's word on its era.
@@ -118,10 +117,13 @@ func printAmendments(s session, now review.Rules) {
 
 func membersSaveCommand() *cobra.Command {
 	var f treasuryFlags
+	var roll rollFlags
 	cmd := &cobra.Command{
 		Use: "save", Short: "Fetch each group's chain of eras, and write it beside the charter", Args: cobra.NoArgs,
 		Long: `Fetch the chain of eras of each group in the directory, or of the one that --treasury names, and write it beside
-the charter. It needs no key, and one signer that answers. The chain is checked link by link, and never goes back.`,
+the charter. It needs no key. The chain is checked link by link, and never goes back.
+
+It fails unless a quorum says that the chain is the latest. It then still keeps any later links that it has got.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			groups, err := f.loadGroups()
 			if err != nil {
@@ -129,9 +131,11 @@ the charter. It needs no key, and one signer that answers. The chain is checked 
 			}
 			var failures []error
 			for _, t := range groups {
-				c, err := host.FetchCommittee(cmd.Context(), t)
+				c, err := roll.present(cmd.Context(), t)
 				if err == nil {
 					err = saveEras(t, c, f.json)
+				} else if t.ErasErr == nil && c.Era() > t.Committee().Era() {
+					err = errors.Join(err, c.SaveChain(t.ErasFile))
 				}
 				if err == nil && f.json {
 					err = printJSON(map[string]any{"treasury": t.Name, "since_era": c.Era()})
@@ -142,6 +146,7 @@ the charter. It needs no key, and one signer that answers. The chain is checked 
 		},
 	}
 	f.bind(cmd)
+	roll.bind(cmd)
 	return cmd
 }
 
@@ -185,7 +190,7 @@ func setDamagedErasAside(t *directory.Treasury, fetched *client.Committee) error
 	case t.ErasErr == nil:
 		return nil
 	case fetched.Era() == 0:
-		return fmt.Errorf("%s can't be read, and no signer that answers knows of a change of members; if there was none, delete it", t.ErasFile)
+		return fmt.Errorf("%s can't be read, and the signers know of no change of members; if there was none, delete it", t.ErasFile)
 	}
 	aside := t.ErasFile + ".damaged"
 	if err := os.Rename(t.ErasFile, aside); err != nil {

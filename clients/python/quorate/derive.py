@@ -77,21 +77,18 @@ class Addresses:
         self._lock = threading.Lock()
         self._follow()
 
-    @property
-    def wallet(self) -> int:
-        """The number of the present wallet, by the chain of eras. The founders' is 0."""
-        return self._follow().wallet
-
-    def address(self, index: int, *, treasury: int = 0, wallet: int | None = None) -> str:
+    def address(self, index: int, *, wallet: int, treasury: int = 0) -> str:
         """Returns one of a treasury's deposit addresses, which count from 1, or for 0 its home.
-        It is in the present wallet. To look up an old address, give that wallet's number."""
+
+        `wallet` is the number that `quorate members show` calls the present one, or an old one.
+        The founders' is 0. It has no default, since the file may have missed that wallet's closing.
+        """
         committee = self._follow()
-        number = committee.wallet if wallet is None else wallet
-        if 0 <= number < committee.open:
-            raise ValueError(f"wallet {number} is closed, so a payment to it is not credited")
-        if number not in self._wallets:
-            self._wallets[number] = Wallet.of(committee, self._threshold, self._charter, number)
-        return self._wallets[number].address(treasury, index)
+        if 0 <= wallet < committee.open:
+            raise ValueError(f"wallet {wallet} is closed, so a payment to it is not credited")
+        if wallet not in self._wallets:
+            self._wallets[wallet] = Wallet.of(committee, self._threshold, self._charter, wallet)
+        return self._wallets[wallet].address(treasury, index)
 
     def _follow(self) -> Committee:
         with self._lock, suppress(FileNotFoundError):

@@ -64,12 +64,18 @@ class VectorTest(unittest.TestCase):
         for line in (SHARED / "addresses.txt").read_text().splitlines():
             treasury, index, want = line.split()
             if want == "none":
-                self.assertRaises(ValueError, addresses.address, int(index), treasury=int(treasury))
+                with self.assertRaises(ValueError):
+                    addresses.address(int(index), wallet=0, treasury=int(treasury))
                 continue
-            self.assertEqual(addresses.address(int(index), treasury=int(treasury)), want)
+            self.assertEqual(addresses.address(int(index), wallet=0, treasury=int(treasury)), want)
             descriptors = quorate("charter", "descriptors", charter, "--treasury", treasury).split()
             theirs = wallet(descriptors[0 if index == "0" else -1])
             self.assertEqual(str(theirs.peek_address(EXTERNAL, int(index)).address), want)
+
+    def test_no_wallet_is_assumed(self) -> None:
+        self.assertRaisesRegex(
+            TypeError, "wallet", addresses_of(SHARED / "charter.toml").address, 1
+        )
 
     def test_another_charter_gives_no_addresses(self) -> None:
         with self.assertRaisesRegex(ValueError, "another fingerprint"):
@@ -80,7 +86,7 @@ class RecoveryTest(ClusterCase):
     def test_five_wallets_recover_all_funds_and_four_do_not(self) -> None:
         [charter] = self.folder.glob("dev/charters/*.toml")
         addresses = addresses_of(charter)
-        funded = [addresses.address(i, treasury=t) for t in range(3) for i in (0, 1, 77)]
+        funded = [addresses.address(i, wallet=0, treasury=t) for t in range(3) for i in (0, 1, 77)]
         imports = [
             re.findall(
                 r"import +(\S+)",

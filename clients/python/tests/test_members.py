@@ -354,7 +354,7 @@ class MembersTest(unittest.TestCase):
     def test_it_reads_the_chain_that_signers_write(self) -> None:
         charter = load_file(VECTOR / "charter.toml")
         fingerprint, chain = fingerprint_of(charter), (VECTOR / "charter.eras").read_bytes()
-        address = Addresses(VECTOR / "charter.toml", fingerprint.hex()).address(0)
+        address = Addresses(VECTOR / "charter.toml", fingerprint.hex()).address(0, wallet=0)
         identities = [bytes.fromhex(m["identity"]) for m in charter["member"]]
         founders = Verifier(address, identities, 5, Charter(fingerprint, 1)).committee
         last = founders.follow(chain)

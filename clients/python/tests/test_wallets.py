@@ -53,11 +53,11 @@ class WalletsTest(ClusterCase):
         shown = client.deposit_addresses(7)
         for number, rekeyed in enumerate((range(2), range(1, 7)), 1):
             self.change_wallet(rekeyed)
-            self.assertEqual(offline.wallet, number - 1)
+            self.assertRaises(ValueError, offline.address, 7, wallet=number)
             shown += client.deposit_addresses(7)
             theirs = quorate("address", 7, "--dir", self.folder / "dev").strip()
             self.assertEqual(shown[-1], DepositAddress(0, 7, number, theirs))
-            self.assertEqual(offline.address(7), theirs)
+            self.assertEqual(offline.address(7, wallet=number), theirs)
         addresses = [a.address for a in shown]
         self.assertEqual(addresses, [offline.address(7, wallet=n) for n in range(3)])
         self.assertRaises(ValueError, offline.address, 7, wallet=3)
@@ -94,4 +94,4 @@ class WalletsTest(ClusterCase):
         self.assertEqual(client.deposit_addresses(7), shown[-1:])
         with self.assertRaisesRegex(ValueError, "wallet 0 is closed"):
             offline.address(7, wallet=0)
-        self.assertEqual(offline.address(7), addresses[-1])
+        self.assertEqual(offline.address(7, wallet=2), addresses[-1])

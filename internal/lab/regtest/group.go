@@ -23,7 +23,6 @@ import (
 	"quorate/internal/ops/members"
 	"quorate/internal/ops/succession"
 	"quorate/internal/server/config"
-	"quorate/internal/server/host"
 )
 
 // Options describe a 5-of-7 group.
@@ -157,7 +156,7 @@ func (g *Group) Admit(ctx context.Context, n *Network, seat int, name string, lo
 	if lost {
 		wallets = nil
 	}
-	present, err := host.FetchCommittee(ctx, &g.listing)
+	present, err := members.Present(ctx, &g.listing, 0)
 	if err != nil {
 		return "", err
 	}

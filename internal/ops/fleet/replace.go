@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,7 +16,6 @@ import (
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/members"
 	"quorate/internal/server/config"
-	"quorate/internal/server/host"
 )
 
 // Joining is a signer that waits for a seat. It runs beside the one that has that, until the folder's chain of eras shows
@@ -231,14 +231,13 @@ func (t *Treasury) Refresh(ctx context.Context, listed *directory.Directory) err
 	if err != nil {
 		return err
 	}
-	c, err := host.FetchCommittee(ctx, entry)
-	if err == nil && c.Era() > entry.Committee().Era() {
-		err = c.SaveChain(entry.ErasFile)
+	c, unsure := members.Present(ctx, entry, 0)
+	if c.Era() > entry.Committee().Era() {
+		if err := c.SaveChain(entry.ErasFile); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
-	return t.follow(c)
+	return errors.Join(unsure, t.follow(c))
 }
 
 // FetchEras brings the folder's chains of eras up to date, for the groups in which a signer was joining.

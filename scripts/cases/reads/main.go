@@ -94,7 +94,8 @@ func (cs clients) do(ctx context.Context, j job) (rows int, err error) {
 	case "health":
 		return one(c.Health(ctx, 0))
 	case "addresses":
-		for addresses := client.AddressesOf(c.Committee()); rows < j.Rows && err == nil; rows++ {
+		addresses, err := client.AddressesIn(c.Committee(), 0)
+		for ; rows < j.Rows && err == nil; rows++ {
 			_, err = addresses.Address(j.Treasury, uint32(rows+1))
 		}
 		return rows, err

@@ -198,7 +198,7 @@ class Python:
             yield len(single[j.call]())
         elif j.call == "addresses":
             addresses = quorate.Addresses(self.c.charter, self.c.fingerprint)
-            yield len([addresses.address(1 + i, treasury=n) for i in range(j.rows)])
+            yield len([addresses.address(1 + i, wallet=0, treasury=n) for i in range(j.rows)])
         else:
             yield from self.events(j) if j.call == "events" else self.pages(j)
 
