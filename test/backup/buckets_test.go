@@ -43,7 +43,7 @@ func TestRelease060RestoresABackupThatWentOnThroughRestarts(t *testing.T) {
 	load.AwaitPayments()
 
 	bucket.SetHook(func(w http.ResponseWriter, r *http.Request) bool {
-		return strings.HasSuffix(r.URL.Query().Get("prefix"), "/1/segments/") && s3test.Hang(w, r)
+		return r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/1/checkpoints/") && s3test.Hang(w, r)
 	})
 	g.Kill(5, 6) // so that no round passes without the first signer
 	bridged := len(g.Log(0))
