@@ -1,22 +1,18 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"quorate/internal/base/sleep"
 	"quorate/internal/identity/charter"
-	"quorate/internal/identity/directory"
 	"quorate/internal/server/api/wire"
 )
 
@@ -72,7 +68,7 @@ func (p *poller) keepPolling(ctx context.Context, s drifter, urls func(*charter.
 	for pause, wasAdrift := shortestPoll, false; sleep.For(ctx, pause); {
 		known, adrift := s.Committee(), s.Adrift()
 		if adrift && wasAdrift {
-			_, err := p.poll(ctx, s, urls(known))
+			err := p.poll(ctx, s, urls(known))
 			if errors.Is(err, charter.ErrFork) && !forked {
 				forked = true
 				log.Error("a signer serves a chain of eras that contradicts this one's, so retired keys may have been misused", "error", err)
@@ -86,49 +82,9 @@ func (p *poller) keepPolling(ctx context.Context, s drifter, urls func(*charter.
 	}
 }
 
-// FetchCommittee returns the latest members that any of a group's signers can prove. It fails if none answers, or if two
-// contradict each other.
-func FetchCommittee(ctx context.Context, t *directory.Treasury) (*charter.Committee, error) {
-	p, f := newPoller(), &follower{known: t.Committee()}
-	for heard, asked := false, (*charter.Committee)(nil); ; {
-		if asked == f.Committee() && heard {
-			return asked, nil
-		} else if asked == f.Committee() {
-			return nil, fmt.Errorf("no signer of %s answers: %w", t.Name, context.DeadlineExceeded)
-		}
-		asked = f.Committee() // later members may be at other addresses
-		answered, err := p.poll(ctx, f, t.URLs(asked))
-		if errors.Is(err, charter.ErrFork) {
-			return nil, fmt.Errorf("%s: %w", t.Name, err)
-		}
-		heard = heard || answered
-	}
-}
-
-// follower is a [learner] that is no signer.
-type follower struct {
-	mu    sync.Mutex
-	known *charter.Committee
-}
-
-func (f *follower) Committee() *charter.Committee {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.known
-}
-
-func (f *follower) Learn(chain []byte) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	later, err := f.known.Follow(chain)
-	f.known = cmp.Or(later, f.known)
-	return err
-}
-
-// poll asks each URL once. It reports whether any answered, and what was wrong with the chains that it got.
-func (p *poller) poll(ctx context.Context, s learner, urls []string) (bool, error) {
+// poll asks each URL once. It reports what was wrong with the chains that it got.
+func (p *poller) poll(ctx context.Context, s learner, urls []string) error {
 	var asking sync.WaitGroup
-	var answered atomic.Bool
 	errs := make([]error, len(urls))
 	for i, url := range urls {
 		asking.Go(func() {
@@ -146,12 +102,11 @@ func (p *poller) poll(ctx context.Context, s learner, urls []string) (bool, erro
 			if err != nil {
 				return
 			}
-			answered.Store(true)
 			if eras.Chain != nil {
 				errs[i] = s.Learn(eras.Chain)
 			}
 		})
 	}
 	asking.Wait()
-	return answered.Load(), errors.Join(errs...)
+	return errors.Join(errs...)
 }

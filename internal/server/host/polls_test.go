@@ -1,12 +1,14 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -90,4 +92,24 @@ func TestManyGroupsThatAreAdriftShareOneBudgetOfPolls(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.InDelta(t, 10*pollsPerSecond, servers.calls.Load(), pollsPerSecond)
 	})
+}
+
+// follower is a [learner] that is no signer.
+type follower struct {
+	mu    sync.Mutex
+	known *charter.Committee
+}
+
+func (f *follower) Committee() *charter.Committee {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.known
+}
+
+func (f *follower) Learn(chain []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	later, err := f.known.Follow(chain)
+	f.known = cmp.Or(later, f.known)
+	return err
 }
