@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
@@ -25,9 +26,10 @@ for what is left, and 'quorate wallet move' to move it. The others run this same
 	walletCmd.AddCommand(approvalCommand(cmd, chooseClosure(cmd)))
 }
 
-// chooseClosure gives cmd the flag of a write-off.
+// chooseClosure gives cmd the flags of a closing.
 func chooseClosure(cmd *cobra.Command) chooser {
 	writeOff := cmd.Flags().Int64("write-off", 0, "give up at most so many `satoshis` that are left there")
+	withPredecessorFlags(cmd)
 	var p charter.Replacement
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		wallet, err := strconv.Atoi(args[0])
@@ -60,7 +62,8 @@ It takes one group at a time, and one that fails holds up no other. It may be ru
 	return votingOnOldWallets(cmd, dir, chooseClosure(cmd))
 }
 
-// prepareClosure refuses a vote that could only leave the era waiting: the signers make the same checks of sweeps and deposits.
+// prepareClosure refuses a vote that could only leave the era waiting: the signers make the same checks of the group's sweeps and deposits.
+// Only this can see a predecessor.
 func (v *vote) prepareClosure(ctx context.Context, p *charter.Replacement) error {
 	if err := v.checkNoSweepBelow(ctx, p.Closes.Below); err != nil || !v.Charter().OnBitcoin() {
 		return err
@@ -69,18 +72,9 @@ func (v *vote) prepareClosure(ctx context.Context, p *charter.Replacement) error
 	if err != nil {
 		return err
 	}
-	var count, sum int64
-	for _, d := range pending.Deposits {
-		if !d.Dropped && d.Wallet < p.Closes.Below {
-			count, sum = count+1, sum+d.ExpectedAmount
-		}
-	}
-	if pending.OmitsUpTo > 0 {
-		return fmt.Errorf("nothing was approved: too many deposits are unconfirmed to list all, so some of up to %d satoshis may be on their way "+
-			"to the wallets that would close; vote again once 'quorate unconfirmed' is no longer full", pending.OmitsUpTo)
-	}
-	if count == 0 {
-		return nil
+	count, sum, err := onItsWayBelow(pending, p.Closes.Below)
+	if err != nil || count == 0 {
+		return err
 	}
 
 	// They would not be credited, so the sum must cover them too.
@@ -93,4 +87,18 @@ func (v *vote) prepareClosure(ctx context.Context, p *charter.Replacement) error
 	}
 	return fmt.Errorf("nothing was approved: %d unconfirmed deposits of %d satoshis are on their way to the wallets that would close, and --write-off "+
 		"doesn't cover them; wait until they are credited and moved, and see 'quorate unconfirmed'", count, sum)
+}
+
+// onItsWayBelow sums up the unconfirmed deposits to the wallets below a number. It fails if the list may lack some.
+func onItsWayBelow(pending client.Unconfirmed, wallet int) (count, sum int64, _ error) {
+	if pending.OmitsUpTo > 0 {
+		return 0, 0, fmt.Errorf("nothing was approved: too many deposits are unconfirmed to list all, so some of up to %d satoshis may be on their way "+
+			"to the wallets that would close; vote again once 'quorate unconfirmed' is no longer full", pending.OmitsUpTo)
+	}
+	for _, d := range pending.Deposits {
+		if !d.Dropped && d.Wallet < wallet {
+			count, sum = count+1, sum+d.ExpectedAmount
+		}
+	}
+	return count, sum, nil
 }

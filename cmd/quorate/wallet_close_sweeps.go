@@ -12,22 +12,27 @@ import (
 )
 
 // A retired treasury sweeps its deposits to one address for ever. If that lay in a closed wallet, the group itself would give
-// them away. The plan derives no deposit address, so each voter checks this, for both votes that could bring it about.
+// them away. The plan prevents that only from plan 8 on, for the addresses that it lists, and only once the votes are in. So each
+// voter checks it too, for both votes that could bring it about.
 
 // sweeps is where a group's retired treasuries send their funds, and which addresses it watches.
 type sweeps struct {
 	watched ledger.Extent
 	senders map[string]uint32 // by P2WSH script
+
+	treasuries uint32 // how many were read
+	unswept    bool   // some have no such address
 }
 
 // readSweeps counts a former address too while the treasury has a transaction in flight, which may be a sweep to that.
-func (v *vote) readSweeps(ctx context.Context) (sweeps, error) {
+func readSweeps(ctx context.Context, s session) (sweeps, error) {
 	all := sweeps{senders: map[string]uint32{}}
-	err := visitTreasuries(ctx, v.session, func(t wire.Treasury) error {
+	err := visitTreasuries(ctx, s, func(t wire.Treasury) error {
+		all.treasuries, all.unswept = all.treasuries+1, all.unswept || len(t.Successors) == 0
 		all.watched.Cover(t.Treasury, t.Addresses)
 		addresses := t.Successors
 		if len(addresses) > 1 {
-			b, err := ask(ctx, v.session, v.Treasury(t.Treasury).Balance)
+			b, err := ask(ctx, s, s.Treasury(t.Treasury).Balance)
 			if err != nil {
 				return err
 			} else if b.InFlight == 0 {
@@ -35,7 +40,7 @@ func (v *vote) readSweeps(ctx context.Context) (sweeps, error) {
 			}
 		}
 		for _, address := range addresses {
-			if script, _ := bitcoin.ParseAddress(v.Charter().Network, address); bitcoin.IsP2WSH(script) {
+			if script, _ := bitcoin.ParseAddress(s.Charter().Network, address); bitcoin.IsP2WSH(script) {
 				all.senders[string(script)] = t.Treasury
 			}
 		}
@@ -44,23 +49,31 @@ func (v *vote) readSweeps(ctx context.Context) (sweeps, error) {
 	return all, err
 }
 
-// checkNoSweepBelow fails if a retired treasury sweeps to an address in the wallets below a number.
+// checkNoSweepBelow fails if a retired treasury, or a predecessor, sweeps to an address in the wallets below a number.
 func (v *vote) checkNoSweepBelow(ctx context.Context, below int) error {
-	all, err := v.readSweeps(ctx)
+	own, err := readSweeps(ctx, v.session)
 	if err != nil {
 		return err
 	}
+	if err := v.checkNoneBelow(ctx, own, own.watched, below, "the retired treasury", "retire it to a present address first"); err != nil {
+		return err
+	}
+	return v.checkPredecessor(ctx, below, own.watched)
+}
+
+// checkNoneBelow is that for one group's sweeps. watched is the addresses of the voter's own.
+func (v *vote) checkNoneBelow(ctx context.Context, all sweeps, watched ledger.Extent, below int, whose, advice string) error {
 	scripts := map[string]bool{}
 	for script := range all.senders {
 		scripts[script] = true
 	}
-	at, err := review.FindAnyOwn(ctx, v.Committee().Wallet().At(below-1), all.watched, scripts)
+	at, err := review.FindAnyOwn(ctx, v.Committee().Wallet().At(below-1), watched, scripts)
 	if at == nil {
 		return err
 	}
 	script := v.Committee().Deriver().Script(*at)
-	return fmt.Errorf("nothing was approved: the retired treasury %d sweeps to %s, which is in wallet %d, so its later deposits would be lost; "+
-		"retire it to a present address first, and wait until its sweeps are confirmed", all.senders[string(script)], bitcoin.FormatAddress(v.Charter().Network, script), at.Wallet())
+	return fmt.Errorf("nothing was approved: %s %d sweeps to %s, which is in wallet %d, so its later deposits would be lost; %s, and wait until its sweeps are confirmed",
+		whose, all.senders[string(script)], bitcoin.FormatAddress(v.Charter().Network, script), at.Wallet(), advice)
 }
 
 // checkSweepStaysOpen fails if a vote would sweep a treasury to a wallet that is closed, or that any operator has voted to close.
@@ -84,7 +97,7 @@ func (v *vote) checkSweepStaysOpen(ctx context.Context) error {
 	if below == 0 {
 		return nil
 	}
-	all, err := v.readSweeps(ctx)
+	all, err := readSweeps(ctx, v.session)
 	if err != nil {
 		return err
 	}

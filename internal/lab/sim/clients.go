@@ -333,6 +333,9 @@ func (w *world) chase() bool {
 		if r.status == request.Unknown {
 			unknown = append(unknown, r.versions[0])
 			w.makeAffordable(r)
+		} else if r.status == request.Received && !w.stormy && w.heldByClosure(r, w.honestPlans()) {
+			w.count("closures: held request cancelled")
+			w.cancelOwn(r.chosen)
 		} else if w.hasControls() && !w.stormy {
 			w.giveUp(r)
 		}

@@ -19,6 +19,7 @@ type closures struct {
 	cuts       []closureCut
 	allowed    map[uint64]bitcoin.Amount // by version of the group's rules: the most that a vote would write off
 	known      map[uint64]knownAtVote    // likewise
+	barred     map[string]bitcoin.Place  // by script: the closed wallets' addresses that were watched at their vote
 	unrecorded bool                      // some wallet has closed under a plan that keeps no records
 	highest    int                       // no vote has been to close this wallet, or a later one
 	writtenOff [mostTreasuries]bitcoin.Amount
@@ -56,6 +57,7 @@ func (w *world) closure(below int, writeOff bitcoin.Amount) charter.Change {
 	change := w.propose(p)
 	if w.closures.allowed == nil {
 		w.closures.allowed, w.closures.known = map[uint64]bitcoin.Amount{}, map[uint64]knownAtVote{}
+		w.closures.barred = map[string]bitcoin.Place{}
 	}
 	w.noteKnown(change.Version)
 	w.closures.allowed[change.Version] = max(w.closures.allowed[change.Version], p.WriteOff)

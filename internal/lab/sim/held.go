@@ -13,6 +13,9 @@ import (
 // rightlyHeld reports whether the rules keep a request from being paid, so that promise 5 doesn't cover it. The
 // signers' word is not enough: a pause must have met it without its key, and the policy must give a reason.
 func (w *world) rightlyHeld(r *withdrawal, signers []*process) bool {
+	if w.heldByClosure(r, signers) {
+		return true
+	}
 	policy := w.rules().Policy
 	if len(r.pauses) == 0 || policy == nil || r.chosen == nil {
 		return false

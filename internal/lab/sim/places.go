@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/replica"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
 
@@ -20,6 +23,7 @@ const recordingPlan = 8
 // knownAtVote is how things stood when the operators began to vote for a closing.
 type knownAtVote struct {
 	coins      map[bitcoin.Outpoint]bool // that the ledger had, and that were not uncredited
+	watched    map[string]bitcoin.Place  // by script
 	writtenOff bitcoin.Amount
 	plan       int
 }
@@ -55,7 +59,8 @@ func (w *world) noteKnown(version uint64) {
 	if _, noted := w.closures.known[version]; noted {
 		return
 	}
-	known := knownAtVote{coins: map[bitcoin.Outpoint]bool{}}
+	known := knownAtVote{coins: map[bitcoin.Outpoint]bool{}, watched: maps.Clone(w.ledger.watched)}
+	known.watched[string(w.ledger.script())] = bitcoin.Place{}
 	for _, d := range slices.Concat(w.ledger.fedDeposits(), w.ledger.unfed()) {
 		known.coins[d.Outpoint] = d.at.Wallet() >= w.group.Committee.Open()
 	}
@@ -73,6 +78,11 @@ func (w *world) checkGivenUp(below int, plan *treasury.Treasury) {
 	if w.closures.unrecorded = w.closures.unrecorded || known.plan < recordingPlan; known.plan < recordingPlan || w.check.restored {
 		return
 	}
+	for script, at := range known.watched {
+		if at.Wallet() < below && at.Wallet() >= w.group.Committee.Previous().Open() {
+			w.closures.barred[script] = at
+		}
+	}
 	sum := plan.Overview().Closed.WrittenOff.Amount - known.writtenOff
 	for _, d := range slices.Concat(w.uncredited(), w.ledger.unfed()) {
 		if known.coins[d.Outpoint] && d.at.Wallet() < below {
@@ -87,11 +97,28 @@ func (w *world) checkGivenUp(below int, plan *treasury.Treasury) {
 // checkPaysOpen takes a template that the ledger accepts.
 func (c *chain) checkPaysOpen(t *bitcoin.Template) {
 	for _, out := range t.Outputs {
-		at, own := c.watched[string(out.Script)]
-		if (own || out.Pays(c.script())) && at.Wallet() < c.w.group.Committee.Open() && !c.w.closures.unrecorded {
+		if at, barred := c.w.closures.barred[string(out.Script)]; barred {
 			c.w.fail("closures: %v pays %+v, in the closed wallet %d", t.ID(), at, at.Wallet())
 		}
 	}
+}
+
+// heldByClosure reports whether a request pays a wallet that the operators have voted to close, and every signer holds it for that.
+func (w *world) heldByClosure(r *withdrawal, signers []*process) bool {
+	if r.chosen == nil || w.closures.highest == 0 {
+		return false
+	}
+	at, own := w.ledger.watched[string(r.chosen.script)]
+	return own && at.Wallet() < w.closures.highest && !slices.ContainsFunc(signers, func(p *process) bool {
+		t := p.replica.Treasury()
+		if t == nil {
+			return true
+		}
+		closing := t.Closing().Replaces != nil && at.Wallet() < t.Closing().Replaces.Closes.Below
+		var record request.Record
+		p.peek(func() { record, _ = t.Lookup(r.requester, r.id) }) // a bad page excuses nothing
+		return !strings.HasPrefix(record.Waiting, treasury.HeldPrefix) || !closing && at.Wallet() >= w.group.Committee.Open()
+	})
 }
 
 // placesOf returns what a plan has made of each deposit that it lists.
@@ -155,12 +182,13 @@ func (w *world) auditPlaces(p *process) {
 	for _, d := range w.ledger.fedDeposits() {
 		in := places[d.Outpoint]
 		delete(places, d.Outpoint)
+		_, barred := w.closures.barred[string(w.ledger.scriptAt(d.at))]
 		switch {
 		case d.position <= w.group.Charter.Opening.Position:
 		case len(in) == 0 && late[d.Outpoint] && unrecorded && w.closures.unrecorded:
 		case len(in) != 1 || late[d.Outpoint] != (in[0] == "uncredited"):
 			w.fail("places: %v has the deposit %s to %+v as %q; it came after its wallet's closing point: %v", p.node, d.Text(), d.at, in, late[d.Outpoint])
-		case late[d.Outpoint] && w.ledger.seen[d.TxID] && !w.closures.unrecorded:
+		case late[d.Outpoint] && w.ledger.seen[d.TxID] && barred:
 			w.fail("places: %v has not credited %s, which the group itself has paid", p.node, d.Text())
 		}
 	}
