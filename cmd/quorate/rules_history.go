@@ -9,6 +9,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/members"
 	"quorate/internal/ops/review"
 	"quorate/internal/server/api/wire"
 )
@@ -21,6 +22,7 @@ The group's own changes, such as new treasuries and pauses of all, are at --trea
 	}
 	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) (err error) {
 		var before *charter.Policy // nil until it is known
+		seats := members.NewHistory(s.Committee())
 		page := client.RulesHistory{More: true}
 		for page.More {
 			page, err = ask(ctx, s, func(ctx context.Context) (client.RulesHistory, error) { return s.RulesHistory(ctx, page.Next, 0) })
@@ -28,7 +30,7 @@ The group's own changes, such as new treasuries and pauses of all, are at --trea
 				if page.Changes[i].Version == 1 && s.Number() == 0 {
 					before = &s.Charter().Policy
 				}
-				before, err = printAmendment(s, page.Changes[i], before)
+				before, err = printAmendment(s, page.Changes[i], before, seats)
 			}
 			if err != nil {
 				return err
@@ -42,7 +44,7 @@ The group's own changes, such as new treasuries and pauses of all, are at --trea
 }
 
 // printAmendment returns the policy that was in force after it.
-func printAmendment(s session, m client.Amendment, before *charter.Policy) (*charter.Policy, error) {
+func printAmendment(s session, m client.Amendment, before *charter.Policy, seats *members.History) (*charter.Policy, error) {
 	if s.json {
 		return nil, printJSON(m)
 	}
@@ -50,6 +52,7 @@ func printAmendment(s session, m client.Amendment, before *charter.Policy) (*cha
 	if err != nil {
 		return nil, err
 	}
+	committee := seats.Next(told.Change, m.Voided)
 	if m.FirstPolicy != nil {
 		if before, err = review.DecodePolicy(s.Charter().Network, *m.FirstPolicy); err != nil {
 			return nil, err
@@ -63,7 +66,7 @@ func printAmendment(s session, m client.Amendment, before *charter.Policy) (*cha
 	} else if told.Treasury != s.Number() { // its digest covers a version of those other rules
 		fmt.Fprintf(stdout, "%v %s\n  for the whole group\n", told.Action, m.Change.Digest)
 	} else {
-		printPending(review.Rules{Policy: before, Committee: s.Committee()}, told)
+		printPending(review.Rules{Policy: before, Committee: committee}, told)
 	}
 	if m.Voided {
 		fmt.Fprintln(stdout, "  It could no longer take effect, and changed nothing.")

@@ -30,8 +30,8 @@ func TestAGroupIsRestoredAfterSeveralChangesOfItsWallet(t *testing.T) {
 	load.Finish()
 	shown := g.Do(present, "members", "show", "--key", g.Key(0))
 	for _, want := range []string{
-		"no key of wallets 0 to 1", "wallet 0, old: 6 members can sign; former operators have had 2 of its keys",
-		"wallet 1, old: 6 members can sign; former operators have had 1 of its keys", "wallet 3, present: 7 members can sign",
+		"no key of wallets 0 to 1", "wallet 0, old: 6 members can sign; former operators have had 3 of its keys",
+		"wallet 1, old: 6 members can sign; former operators have had 2 of its keys", "wallet 3, present: 7 members can sign",
 	} {
 		require.Contains(t, shown, want)
 	}

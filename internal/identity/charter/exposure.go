@@ -25,9 +25,6 @@ func changedOperator(c *Committee) bool {
 	return c.previous.members[seat].Name != c.began.Member.Name || c.previous.Holds(seat, latest) && !c.Holds(seat, latest)
 }
 
-// Departed reports whether the committee began with another name in a seat, or without its key.
-func (c *Committee) Departed() bool { return changedOperator(c) }
-
 // Exposed returns how many keys of a wallet the holders of retired identities have had.
 func (c *Committee) Exposed(wallet int) int { return c.exposedBy(changedIdentity, wallet) }
 

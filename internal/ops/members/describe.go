@@ -8,12 +8,14 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// Describe returns what a replacement does, a line for each fact. The committee may be a later one than it was made for.
+// Describe returns what a replacement does, a line for each fact. The committee is the one that it was made for, or the one
+// that it has made. If that is nil, the lines say only what the replacement itself does.
 func Describe(c *charter.Committee, p *charter.Replacement) (lines []string) {
-	for later := c; later.Previous() != nil; later = later.Previous() {
-		if later.CameBy(p) {
-			c = later.Previous()
-		}
+	if c == nil {
+		return describeUnfit(p)
+	}
+	if c.CameBy(p) {
+		c = c.Previous()
 	}
 	next, err := c.After(p)
 	if err != nil {
@@ -27,7 +29,7 @@ func Describe(c *charter.Committee, p *charter.Replacement) (lines []string) {
 	}
 	if p.NewWallet {
 		lines = append(lines, describeWallet(next)...)
-	} else if next.Departed() {
+	} else if p.Newcomer != nil {
 		lines = append(lines, fmt.Sprintf("the wallet stays, so any key of it that %s has had still signs for every address", c.Card(p.Seat()).Name))
 	}
 	for _, card := range p.Staying {
@@ -41,7 +43,7 @@ func Describe(c *charter.Committee, p *charter.Replacement) (lines []string) {
 	return lines
 }
 
-// describeUnfit is for a change that was called off, and that later ones have overtaken.
+// describeUnfit is for a change whose committee is not known.
 func describeUnfit(p *charter.Replacement) (lines []string) {
 	if p.Newcomer != nil {
 		lines = append(lines, fmt.Sprintf("give seat %d to %s", p.Seat()+1, p.Newcomer.Member.Name))
@@ -61,9 +63,10 @@ func describeUnfit(p *charter.Replacement) (lines []string) {
 func describeNewcomer(next *charter.Committee, seat int) []string {
 	leaver, m := next.Previous().Card(seat), next.Card(seat)
 	lines := []string{fmt.Sprintf("give the seat of %s to %s", leaver.Name, m.Name), fmt.Sprintf("new identity %x", []byte(m.Identity))}
-	if !next.Departed() {
-		lines[0] = "rotate the identity of " + m.Name
+	if leaver.Name == m.Name {
+		lines[0] = "rotate the identity of " + m.Name + ", which counts as a change of operator"
 	}
+	lines = append(lines, "the old identity will count for nothing, even where a policy lists it")
 	if m.Hints != (charter.Hints{}) {
 		lines = append(lines, fmt.Sprintf("at %s and %s", m.Peer, m.API))
 	}
