@@ -20,10 +20,16 @@ func resumeCommand() *cobra.Command {
 }
 
 // showDue reads what a resume would pay, and prints that unless the output is JSON.
-//
-// Statuses can't always be read while the ledger is out of reach, and a resume mustn't hang on that.
-// So it needs only the totals.
 func showDue(ctx context.Context, s session) (*review.Due, error) {
+	due, err := readDue(ctx, s)
+	if err == nil && !s.json {
+		printDues(due)
+	}
+	return due, err
+}
+
+// readDue needs only the totals. Statuses can't always be read while the ledger is out of reach, and a resume mustn't hang on that.
+func readDue(ctx context.Context, s session) (*review.Due, error) {
 	balance, err := ask(ctx, s, s.Balance)
 	if err != nil {
 		return nil, err
@@ -35,9 +41,10 @@ func showDue(ctx context.Context, s session) (*review.Due, error) {
 	if _, err := ask(ctx, s, func(ctx context.Context) (any, error) { return nil, due.FindLargest(ctx, s.List) }); err != nil {
 		fmt.Fprintln(os.Stderr, "Not all the waiting requests could be listed:", err)
 	}
-	if s.json {
-		return due, nil
-	}
+	return due, nil
+}
+
+func printDues(due *review.Due) {
 	fmt.Fprintf(stdout, "  pays %d satoshis, for %d waiting requests\n", due.Amount, due.Requests)
 	printDue(due.Largest)
 	if rest := due.Unnamed(); rest > 0 {
@@ -49,26 +56,37 @@ func showDue(ctx context.Context, s session) (*review.Due, error) {
 	} else if due.HeldRequests > 0 {
 		fmt.Fprintf(stdout, "  does not pay %d satoshis, for %d held requests\n", due.Held, due.HeldRequests)
 	}
-	return due, nil
 }
 
 // showGroupDue is showDue for each treasury that the end of the group's pause would let pay. It returns their sum.
 func showGroupDue(ctx context.Context, group session) (*review.Due, error) {
-	sum := new(review.Due)
-	return sum, visitTreasuries(ctx, group, func(t wire.Treasury) error {
-		if !t.Due {
-			return nil
+	var numbers []uint32
+	err := visitTreasuries(ctx, group, func(t wire.Treasury) error {
+		if t.Due {
+			numbers = append(numbers, t.Treasury)
 		}
-		s := group
-		if s.Client = s.Treasury(t.Treasury); !s.json {
-			fmt.Fprintf(stdout, "  in treasury %d:\n", t.Treasury)
-		}
-		due, err := showDue(ctx, s)
-		if err == nil {
-			sum.Add(due)
-		}
-		return err
+		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	dues, err := review.ReadDues(ctx, numbers, func(ctx context.Context, n uint32) (*review.Due, error) {
+		s := group
+		s.Client = s.Treasury(n)
+		return readDue(ctx, s)
+	})
+	if err != nil {
+		return nil, err
+	}
+	sum := new(review.Due)
+	for i, due := range dues {
+		sum.Add(due)
+		if !group.json {
+			fmt.Fprintf(stdout, "  in treasury %d:\n", numbers[i])
+			printDues(due)
+		}
+	}
+	return sum, nil
 }
 
 // noteOwnPauses names the treasuries that stay paused in a group that is not.
