@@ -18,7 +18,7 @@ from pathlib import Path
 
 PLAN = 7  # the one to freeze
 LEAST_TAPE = 2048  # a smaller one has little but its charter
-TRIES = 60  # tapes for each inverted check, besides the chosen ones
+TRIES = 150  # tapes for each inverted check, besides the chosen ones
 program, out, raw = sys.argv[1], Path(sys.argv[2]), [Path(name) for name in sys.argv[3:]]
 work = Path(tempfile.mkdtemp())
 pool = ThreadPoolExecutor(len(os.sched_getaffinity(0)) * 2 // 3)
@@ -34,7 +34,7 @@ class Tape:
 
 
 def replay(folder: Path, *flags: str, **env: str) -> str | None:
-    command = [program, "-test.run", "TestFrozen", "-tapes", str(folder), *flags]
+    command = [program, "-test.run", "^TestFrozenPlansReplayTheirTapes$", "-tapes", str(folder), *flags]
     try:
         run = subprocess.run(command, capture_output=True, text=True, env=os.environ | env | {"GOMAXPROCS": "1"}, timeout=20)
     except subprocess.TimeoutExpired:
@@ -73,7 +73,7 @@ def notice(check: str) -> Tape | None:
     """Tries the chosen tapes, and then those that reach the most of the check's file."""
     source = f"treasury/{check.split(':')[1]}:"
     near = {block for t in chosen for block in t.blocks if source in block}
-    others = sorted((t for t in tapes if check in t.checks and t.size < 80_000), key=lambda t: (-len(near & t.blocks), t.size))
+    others = sorted((t for t in tapes if check in t.checks and t.size < 200_000), key=lambda t: (-len(near & t.blocks), t.size))
     candidates = [t for t in chosen if check in t.checks] + others[:TRIES]
     return next((t for t in candidates if replay(t.folder, INVERT=check) != t.line), None)
 

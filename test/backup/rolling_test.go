@@ -12,15 +12,26 @@ import (
 )
 
 // The group has many treasuries and backups, and its load never stops. Afterwards it loses every disk.
-func TestAGroupOf060UpgradesOneSignerAtATime(t *testing.T) {
+func TestAGroupUpgradesOneSignerAtATime(t *testing.T) {
 	t.Parallel()
-	old := rig.V060
+	for _, old := range rig.Rolling {
+		t.Run(old.Name, func(t *testing.T) {
+			t.Parallel()
+			upgradeInTurn(t, old)
+		})
+	}
+}
+
+func upgradeInTurn(t *testing.T, old *rig.Release) {
 	g := group{rig.Found(t, old)}
 	g.set(inFolder, g.All...)
 	g.Replace(old, g.All...)
 	g.AwaitReady(g.All...)
 	g.MakeHistory(old)
 	g.Vote(old, rig.Five, "treasury", "create", g.Write(g.Do(old, "rules", "show", "--toml")), "--copies", "200")
+	if old.Wallets {
+		g.MakeLaterHistory(old)
+	}
 	others := []uint32{1, 200}
 	for _, n := range others {
 		home := strings.TrimSpace(g.Do(old, "address", "--treasury", fmt.Sprint("t0.", n), "0"))
@@ -44,7 +55,15 @@ func TestAGroupOf060UpgradesOneSignerAtATime(t *testing.T) {
 		to     *rig.Release
 	}{{0, present}, {1, present}, {2, present}, {3, present}, {0, old}, {4, present}, {5, present}, {0, present}, {6, present}}
 	for round, step := range steps {
-		g.Replace(step.to, step.member)
+		if old.Wallets && round == len(steps)-1 { // a return is in flight while the plan changes
+			g.KillLedger()
+			g.SendBack(old)
+			g.Replace(step.to, step.member)
+			g.awaitHealth(fmt.Sprint("plan version ", treasury.Version), len(g.All))
+			g.StartLedger(old, rig.Delay)
+		} else {
+			g.Replace(step.to, step.member)
+		}
 		g.AwaitReady(g.All...)
 		load.AwaitPayments()
 		payFromOthers(round)

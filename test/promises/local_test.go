@@ -83,6 +83,10 @@ func TestPromisesHoldAcrossAnUpgradeFrom060(t *testing.T) {
 	checkLocally(t, options{upgradeFrom: rig.V060.Program(t), seed: 3, duration: 20 * time.Second})
 }
 
+func TestPromisesHoldAcrossAnUpgradeFrom070(t *testing.T) {
+	checkLocally(t, options{upgradeFrom: rig.V070.Program(t), seed: 3, duration: 20 * time.Second})
+}
+
 func presentProgram(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("it runs a group of real processes")

@@ -45,9 +45,9 @@ func (g *Group) passphrase() string {
 }
 
 // keygen makes keys for the group with the program, and leaves them unencrypted in a file. It returns their card.
-func (g *Group) keygen(name, keyFile string, args ...string) (card string) {
+func (g *Group) keygen(r *Release, name, keyFile string, args ...string) (card string) {
 	dir, passphrase := g.T.TempDir(), g.passphrase()
-	g.Do(Present, append([]string{"keygen", "signer", "--name", name, "--for", "charters/t0.toml", "--dir", dir, "--passphrase-file", passphrase}, args...)...)
+	g.Do(r, append([]string{"keygen", "signer", "--name", name, "--for", "charters/t0.toml", "--dir", dir, "--passphrase-file", passphrase}, args...)...)
 	k, err := keys.Load(filepath.Join(dir, "signer.key"), &keys.Lock{File: passphrase})
 	g.Must(err)
 	g.Must(k.Save(keyFile, keys.Plain()))
@@ -81,7 +81,7 @@ func (g *Group) Admit(leaver int, lost bool) (newcomer int, card string) {
 		g.Do(Present, "keygen", "wallet", g.Key(leaver), "--dir", handed, "--new-passphrase-file", g.passphrase())
 		args = append(args, "--wallet", filepath.Join(handed, "wallet.key"))
 	}
-	return newcomer, g.keygen(name, g.Key(newcomer), args...)
+	return newcomer, g.keygen(Present, name, g.Key(newcomer), args...)
 }
 
 const apiTLS = "[api]\ntls = true\n"
@@ -106,9 +106,11 @@ func (g *Group) Swap(seat, newcomer int) {
 var nextKeys = regexp.MustCompile(`(?m)^next_keys.*\n`)
 
 // Rotate gives a running signer a next identity, and returns its card. Once that has the seat, done deletes the old one.
-func (g *Group) Rotate(member int) (card string, done func()) {
+func (g *Group) Rotate(member int) (card string, done func()) { return g.rotate(Present, member) }
+
+func (g *Group) rotate(r *Release, member int) (card string, done func()) {
 	config, next := g.path(g.host(member), "signer.toml"), g.path(g.host(member), "next.key")
-	card = g.keygen(g.host(member), next, "--wallet", g.Key(member))
+	card = g.keygen(r, g.host(member), next, "--wallet", g.Key(member))
 	before := g.Read(config)
 	g.Must(os.WriteFile(config, []byte(strings.Replace(before, "keys = 't0.key'\n", "keys = 't0.key'\nnext_keys = 'next.key'\n", 1)), 0o600))
 	g.reload(member)

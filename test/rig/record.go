@@ -19,6 +19,7 @@ type Record struct {
 	Sent     map[string]int64         // the amount of each id, acknowledged or not
 	Said     map[string]client.Result // the furthest answer for each id
 	Held     []string                 // the ids of a removed key
+	Returned []string                 // the coins of frozen deposits that the operators have sent back
 	Events   []string                 // all up to Cursor
 	Cursor   uint64
 	Rules    *client.Rules // if they are known
@@ -116,6 +117,7 @@ func (g *Group) Finish() {
 	}
 	g.sendAllAgain()
 	g.checkEnd(g.checkRequests())
+	g.checkReturns()
 	g.Do(Present, "audit", "--key", g.Key(0))
 }
 

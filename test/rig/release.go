@@ -22,6 +22,7 @@ type Release struct {
 	Name     string
 	Holds    bool // it holds the requests of a removed key
 	Receipts bool // its receipts name the charter, and so check for ever
+	Wallets  bool // it changes members, closes wallets and screens deposits
 
 	commit string
 	once   sync.Once
@@ -36,9 +37,12 @@ var (
 	V040    = &Release{Name: "v0.4.0", commit: "01c4113", Holds: true, Receipts: true}
 	V050    = &Release{Name: "v0.5.0", commit: "683b6bd7", Holds: true, Receipts: true}
 	V060    = &Release{Name: "v0.6.0", commit: "ab7d5f07", Holds: true, Receipts: true}
-	Present = &Release{Name: "present", Holds: true, Receipts: true}
+	V070    = &Release{Name: "v0.7.0", commit: "8c0cb01c", Holds: true, Receipts: true, Wallets: true}
+	Present = &Release{Name: "present", Holds: true, Receipts: true, Wallets: true}
 
-	Releases = []*Release{V010, V020, V030, V040, V050, V060}
+	Releases = []*Release{V010, V020, V030, V040, V050, V060, V070}
+	// Rolling are those that upgrade one signer at a time.
+	Rolling = Releases[5:]
 	// Earlier are those that upgrade through the cut.
 	Earlier = Releases[:4]
 )

@@ -19,7 +19,7 @@ func TestAFolderOfEachReleaseCanBeSalvaged(t *testing.T) {
 		g.StartLedger(rig.Present, 0)
 		var onLedger []string
 		for address, outputs := range g.Payments() {
-			if address != g.Charter().Address() {
+			if len(address) != len(g.Charter().Address()) { // no payee has a script, as the group and the senders of deposits do
 				onLedger = append(onLedger, slices.Repeat([]string{address}, len(outputs))...)
 			}
 		}
@@ -36,7 +36,7 @@ func TestAFolderOfEachReleaseCanBeSalvaged(t *testing.T) {
 func salvage(g *rig.Group, member int) []byte {
 	file, none := filepath.Join(g.T.TempDir(), "handover"), g.Write("id,address,amount\n")
 	args := []string{"succession", "salvage", "--config", filepath.Join(g.Data(member), "..", "signer.toml"), file}
-	args = append(args, "--requests", "thief="+none) // a later policy may have listed it
+	args = append(args, "--requests", "thief="+none, "--screened", "no") // a later policy may have listed it
 	for _, r := range g.Charter().Policy.Requesters {
 		args = append(args, "--requests", r.Name+"="+none)
 	}

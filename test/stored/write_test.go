@@ -25,9 +25,17 @@ func TestWriteArchive(t *testing.T) {
 	r := rig.Releases[i]
 	g := rig.Found(t, r)
 	g.MakeHistory(r)
+	if r.Wallets {
+		g.MakeLaterHistory(r)
+	}
 	g.KillLedger()
 	g.StartLedger(r, time.Second) // longer than the votes take, so that the pause leaves payments in flight
-	g.Crash(r, func() { g.Pause(r) })
+	g.Crash(r, func() {
+		if r.Wallets {
+			g.SendBack(r)
+		}
+		g.Pause(r)
+	})
 	time.Sleep(100 * time.Millisecond) // some payments in flight confirm unseen, and the rest are lost with the mempool
 	g.KillLedger()
 	if t.Logf("%d payments are in flight", g.InFlight()); g.InFlight() == 0 {

@@ -77,11 +77,12 @@ func (rs *records) find(hash uint64, requester int, id string) (r record, found 
 		r = rs.get(index + 1)
 		return r.requester == requester && string(r.id) == id
 	}
+	indexed := func(place uint64) bool { return matches(place + rs.horizon.skipped) }
 	// A batch that comes again, from a client or from a liar, names consecutive records. Trying the
 	// next one first makes that cost one read for a page of ids, and not two for each. Reads set lastFound
 	// too, so it differs between signers, and a check alone must not decide.
 	last := rs.lastFound
-	if rs.lastFound = 0; last != 0 && last < rs.count && !rs.horizon.covers(last+1) && matches(last) || rs.ids.Find(hash, matches) {
+	if rs.lastFound = 0; last != 0 && last < rs.count && !rs.horizon.covers(last+1) && matches(last) || rs.ids.Find(hash, indexed) {
 		rs.lastFound = r.number
 	}
 	return r, rs.lastFound != 0

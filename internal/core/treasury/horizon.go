@@ -49,18 +49,28 @@ type horizon struct {
 	events      uint64 // how many pages of events are behind it
 	settlements uint64 // and of settled.go
 	recent      uint64 // if not zero, in place of recentRequests
+	skipped     uint64 // how many numbers were never used, and are not in the index: see [Skip]
 }
 
 func (h *horizon) covers(number uint64) bool { return number <= h.last && number > h.first }
 
 func (h *horizon) save(s *paged.Store) {
 	if *h != (horizon{}) {
-		s.Set(horizonKey, appendNumbers(nil, h.first, h.last, h.events, h.settlements, h.recent))
+		page := appendNumbers(nil, h.first, h.last, h.events, h.settlements, h.recent)
+		if h.skipped > 0 {
+			page = appendNumbers(page, h.skipped)
+		}
+		s.Set(horizonKey, page)
 	}
 }
 
 func readHorizon(s *paged.Store) (h horizon) {
-	s.ReadIfAny(horizonKey, func(r *codec.Reader) { h = horizon{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()} })
+	s.ReadIfAny(horizonKey, func(r *codec.Reader) {
+		h = horizon{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), 0}
+		if r.Len() > 0 {
+			h.skipped = r.Uvarint()
+		}
+	})
 	return h
 }
 

@@ -41,12 +41,22 @@ func InventPast(kv store.KV, count uint64) (_ uint64, err error) {
 
 // AdoptPast has a treasury that was just founded go on from what [InventPast] wrote to the same store.
 func AdoptPast(kv store.KV, c *charter.Charter, count uint64) error {
+	return goOnFrom(kv, c, horizon{last: count})
+}
+
+// Skip has a treasury that was just founded number its requests as an old one would, though it has no earlier ones. The
+// simulation reaches large numbers so. Every signer of the group must do the same.
+func Skip(kv store.KV, c *charter.Charter, count uint64) error {
+	return goOnFrom(kv, c, horizon{last: count, skipped: count})
+}
+
+func goOnFrom(kv store.KV, c *charter.Charter, h horizon) error {
 	t, err := Open(kv, c.Founding())
 	if err != nil {
 		return err
 	}
-	t.group().records.count, t.group().records.horizon.last, t.dirty = count, count, true
-	t.group().books = newBooks(t.store, count, 0)
+	t.group().records.count, t.group().records.horizon, t.dirty = h.last, h, true
+	t.group().books = newBooks(t.store, h.last, 0)
 	return t.Flush(nil)
 }
 

@@ -250,7 +250,8 @@ func (rs *records) save() {
 }
 
 func (rs *records) load(count uint64) {
-	rs.count, rs.horizon, rs.ids = count, readHorizon(rs.store), ids.Open(rs.store, spaceIDs, count)
+	rs.count, rs.horizon = count, readHorizon(rs.store)
+	rs.ids = ids.Open(rs.store, spaceIDs, count-rs.horizon.skipped)
 }
 
 // keepNewest empties the cache of all but the last few pages.

@@ -32,6 +32,12 @@ func (w *world) aged() bool {
 
 // found is [replica.Found], with a past if the seed has one.
 func (w *world) found(disk store.Disk, coins treasury.Coins) error {
+	if w.numbersHigh() {
+		return group.Found(disk, func(state store.KV) error {
+			must(treasury.Found(state, w.group.Charter, coins, nil))
+			return treasury.Skip(state, w.group.Charter, highNumbers)
+		})
+	}
 	if !w.aged() {
 		return replica.Found(disk, w.group.Charter, coins, nil)
 	}

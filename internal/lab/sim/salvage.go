@@ -51,7 +51,7 @@ func (c settledChain) Transactions(_ context.Context, _ []byte, _, _ uint64, eac
 // succeed, and the successor must know of every payment, and confirm no other.
 func (w *world) salvageGroup() {
 	whole := w.nodesWhere(func(n *node) bool { return n.process != nil && n.process.replica.Treasury() != nil })
-	if w.Err != nil || len(whole) == 0 {
+	if w.Err != nil || len(whole) == 0 || w.numbersHigh() { // a handover needs the records that those seeds skip
 		return
 	}
 	plan := pick(w, whole...).process.replica.Treasury()

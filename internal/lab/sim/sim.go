@@ -75,6 +75,7 @@ type world struct {
 	rotten     bool // disks may have bad pages
 	stormy     bool // faults may strike, and clients make new requests
 	shares     bool // policies may share transactions
+	rolls      bool // see rolling.go
 	idles      bool // the run has an idle spell, and a second storm after it
 }
 
@@ -82,7 +83,7 @@ type world struct {
 func Run(seed uint64, trace io.Writer) Result { return seededWorld(seed, trace).playSeed() }
 
 func seededWorld(seed uint64, trace io.Writer) *world {
-	return &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, Result: Result{Seed: seed, Reached: map[string]int{}}}
+	return &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, rolls: seed >= firstRolling, Result: Result{Seed: seed % firstRolling, Reached: map[string]int{}}}
 }
 
 func (w *world) playSeed() (result Result) {
@@ -115,7 +116,9 @@ func (w *world) playSeed() (result Result) {
 	}
 	w.idles = w.oneIn(3)
 	w.chooseLiars()
+	finishRolling := w.startRolling()
 	w.storm(stormEpochs)
+	finishRolling()
 	w.settle()
 	if w.idles {
 		w.idle()
@@ -130,6 +133,7 @@ func (w *world) playSeed() (result Result) {
 	}
 	w.finishMoves()
 	w.fallSilent()
+	w.checkRolled()
 	if w.closes() {
 		w.auditSuccession()
 		w.auditNotaries()
@@ -152,7 +156,7 @@ func (w *world) build() {
 	imported := (w.oneIn(2) || len(opening) > 100) && !w.hasMiners()
 	w.group = chartertest.New(w.threshold, w.size, func(c *charter.Charter) {
 		c.Depth = pick[uint64](w, 16, 16, 24, 64, charter.DefaultDepth)
-		if c.PlanVersion = treasury.Version; w.upgrades() {
+		if c.PlanVersion = w.drawFirstPlan(); w.upgrades() {
 			c.PlanVersion = 1 + w.rng.IntN(plan.Version)
 		}
 		if w.oneIn(5) && c.PlanVersion >= plan.Version { // earlier plans kept the limit less strictly
@@ -179,6 +183,7 @@ func (w *world) build() {
 	}
 	w.parser = replica.NewParser(w.group.Committee)
 	w.drawLimits()
+	w.limits.Speaks = w.firstProgram()
 	w.clients = clients{byScript: map[string]*version{}}
 	w.ledger = newChain(w, opening)
 	w.drawNetwork()

@@ -36,7 +36,8 @@ var rare = []uint64{41, 45, 54, 105, 203, 219, 507, firstBacked + 10, firstBacke
 	firstRekeying + 1, firstRekeying + 8, firstMany + firstRekeying + 2, firstMined + firstRekeying + 3,
 	firstRekeying + 182, firstRekeying + 975_101, firstMany + firstRekeying + 101, firstMined + firstRekeying + 101,
 	firstEnding + lendingFrom, firstManyBacked + firstEnding + lendingFrom,
-	firstEnding, firstEnding + 3, firstEnding + 6, firstEnding + 9, firstBacked + firstEnding + 111, firstManyBacked + firstEnding + 116, firstUpgraded + firstEnding + 1}
+	firstEnding, firstEnding + 3, firstEnding + 6, firstEnding + 9, firstBacked + firstEnding + 111, firstManyBacked + firstEnding + 116, firstUpgraded + firstEnding + 1,
+	firstRolling, firstRolling + 1, firstRolling + 11, firstRolling + 19, firstRolling + 975_001, firstRolling + firstMany + 3, firstRolling + firstMined + 1}
 
 func chosenSeeds(t *testing.T) (seeds []uint64) {
 	from, to := uint64(0), uint64(quickSeeds)
