@@ -121,7 +121,7 @@ func makeBackupFolder(c *config.Config, seat config.Seat, dir string) error {
 	}
 	if mounts.Shared(dir, c.Data) || mounts.Shared(dir, "/") {
 		fmt.Fprintf(stdout, "%s: warning: that is on this host's root file system, or its data's. "+
-			"If another disk was meant, delete the folder, mount that disk, and run this again.\n", seat.Name)
+			"If another disk was meant, delete the folder, mount that disk, and run 'quorate backup init'.\n", seat.Name)
 	}
 	return nil
 }

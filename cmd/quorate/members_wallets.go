@@ -39,6 +39,7 @@ func writtenOffIn(r healthReport) *wire.Holding { return &r.WrittenOff }
 func uncreditedIn(r healthReport) *wire.Holding { return &r.Uncredited }
 
 // middleOf takes the middle one of the signers' figures, which differ while the group works. Honest ones lie on both sides of it.
+// With too few answers for that, as in any 6-of-7 group, it takes one that more signers give than can be liars, or else nil.
 func middleOf(c *client.Committee, reports []healthReport, figure func(healthReport) *wire.Holding) *wire.Holding {
 	var said []wire.Holding
 	for _, r := range reports {
@@ -46,10 +47,17 @@ func middleOf(c *client.Committee, reports []healthReport, figure func(healthRep
 			said = append(said, *h)
 		}
 	}
-	if len(said) <= 2*c.Charter.Liars() {
-		return nil
+	if len(said) > 2*c.Charter.Liars() {
+		return new(middleHolding(said, func(h wire.Holding) wire.Holding { return h }))
 	}
-	return new(middleHolding(said, func(h wire.Holding) wire.Holding { return h }))
+	votes := map[wire.Holding]int{}
+	for _, h := range said {
+		votes[h]++
+		if votes[h] > c.Charter.Liars() {
+			return &h
+		}
+	}
+	return nil
 }
 
 func printWallets(c *client.Committee, wallets []walletReport) {
@@ -75,6 +83,8 @@ func printWallets(c *client.Committee, wallets []walletReport) {
 		}
 		if w.Funds != nil {
 			line += fmt.Sprintf("; %d satoshis in %d coins", w.Funds.Amount, w.Funds.Coins)
+		} else {
+			line += "; too few signers agree on what lies there"
 		}
 		fmt.Fprintln(stdout, line)
 	}
@@ -94,6 +104,9 @@ func closureAwaits(c *client.Committee, reports []healthReport) string {
 }
 
 func printClosed(c *client.Committee, reports []healthReport) {
+	if c.Open() > 0 && (middleOf(c, reports, writtenOffIn) == nil || middleOf(c, reports, uncreditedIn) == nil) {
+		fmt.Fprintln(stdout, "Too few signers agree on what was written off, or paid to closed wallets.")
+	}
 	if h := middleOf(c, reports, writtenOffIn); h != nil && h.Coins > 0 {
 		fmt.Fprintf(stdout, "%d satoshis in %d coins have been written off.\n", h.Amount, h.Coins)
 	}

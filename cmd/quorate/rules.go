@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
@@ -126,10 +128,10 @@ func loadProposed(file string, s session, inForce *charter.Policy) (*charter.Pol
 	return policy, err
 }
 
-func choosePending(_ session, now review.Rules, args []string) (charter.Change, error) {
+func choosePending(s session, now review.Rules, args []string) (charter.Change, error) {
 	pending, ok := now.Find(args[0])
 	if !ok {
-		return charter.Change{}, fmt.Errorf("no pending change has the digest %s: it took effect, expired or was overtaken; see 'quorate rules show'", args[0])
+		return charter.Change{}, errNotPending(s.Number(), args[0])
 	}
 	if pending.Action == charter.Close || pending.Action == charter.Sweep || pending.Action == charter.Assign {
 		return charter.Change{}, fmt.Errorf("that change can't be undone, and has its own command: see 'quorate succession %v --help'", pending.Action)
@@ -138,6 +140,18 @@ func choosePending(_ session, now review.Rules, args []string) (charter.Change, 
 		return charter.Change{}, fmt.Errorf("that change can't be undone, and has its own command: see 'quorate treasury %v --help'", pending.Action)
 	}
 	return pending.Change, nil
+}
+
+func errNotPending(treasury uint32, digest string) error {
+	if bytes, err := hex.DecodeString(digest); err != nil || len(bytes) != sha256.Size {
+		return fmt.Errorf("no pending change has the digest %.80q: a digest has 64 hex digits, so copy it again", digest)
+	}
+	where := fmt.Sprint("treasury ", treasury)
+	if treasury == client.All {
+		where = "the whole group"
+	}
+	return fmt.Errorf("no pending change has the digest %s in %s: it took effect, expired or was overtaken, "+
+		"or it is for another treasury, which --treasury must then name; see 'quorate rules show'", digest, where)
 }
 
 func headline(s review.Rules) string {

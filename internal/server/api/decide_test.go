@@ -1,11 +1,14 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/api/wire"
 )
@@ -38,4 +41,27 @@ func TestCancelsPassTheirKeysWaitingWithdrawals(t *testing.T) {
 			}
 		}
 	})
+}
+
+// cancelsMeanwhile is a group in which each request is cancelled while a call waits for it.
+type cancelsMeanwhile struct{ *apitest.Group }
+
+func (g cancelsMeanwhile) Await(ctx context.Context, refs []request.Ref, _ request.Status) ([]request.Record, error) {
+	records, err := g.Lookup(ctx, refs)
+	for i := range records {
+		records[i].Status, records[i].Refusal = request.Refused, request.CodeCancelled
+	}
+	return records, err
+}
+
+func TestARejectionThatWaitsAnswersForOneMoment(t *testing.T) {
+	h := start(t, func(c *charter.Charter) { c.Policy.ReviewAbove, c.Policy.Approvals, c.PlanVersion = 10_000, 1, 8 })
+	h.Hold(true)
+	ok[wire.Results](h, h.submission(shop, "", pay("a", 5000)))
+	h.served = cancelsMeanwhile{h.Group}
+	body := fmt.Sprintf(`{"withdrawals":[{"id":"a","address":%q,"amount":5000,"reject":"shop","reason":"no"}]}`, apitest.Address(1))
+	got := ok[wire.Results](h, h.submission(operator, "?wait=confirmed", body)).Results[0]
+	if got.Status != request.Refused || got.Error.Code != request.CodeCancelled {
+		t.Errorf("it is %v, with %+v", got.Status, got.Error)
+	}
 }

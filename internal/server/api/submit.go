@@ -59,6 +59,11 @@ func submit(c *call) error {
 		c.interpret(&answers[i], &batch.Items[i])
 	}
 	c.follow(batch, answers, w)
+	for i := range answers {
+		if answers[i].Status == request.Refused { // during the wait, so the answer is that refusal
+			answers[i].TooLate = nil
+		}
+	}
 	return c.results(answers, w.receipts)
 }
 
