@@ -40,7 +40,7 @@ var founders = map[string]string{
 // foundersWallet lists the files that use the founders' wallet for more than its script, which names the group for good.
 // They are what must change before wallet keys can. Take files off it, and add none: use Committee.Wallet.
 var foundersWallet = []string{
-	"host/holder.go", "client/addresses.go", // addresses that are shown or claimed
+	"host/holder.go",                                    // addresses that are claimed
 	"chain/search.go", "index/index.go", "live/live.go", // addresses that are watched
 	"payouts/admit.go", "plan/pay.go", "plan/state.go", // sizes of inputs, the last two in the old releases' plan
 	"salvage/check.go", "salvage/move.go", "succession/treasuries.go",
