@@ -14,6 +14,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
@@ -110,8 +111,10 @@ With --checks it instead adds the payments that the old operators' checks list a
 	cmd.MarkFlagsMutuallyExclusive("requests", checksFlag)
 	cmd.MarkFlagsMutuallyExclusive("foreign", checksFlag)
 	return approvalCommand(cmd, func(s session, now review.Rules, _ []string) (charter.Change, error) {
-		if now.Closed {
+		if now.Closed && !now.Retired {
 			return charter.Change{}, errors.New("the group is closed, so its handover is final; assign these payments at its successor")
+		} else if now.Retired && !runsPlan(cmd.Context(), s, treasury.RetiredAssignVersion) {
+			return charter.Change{}, errors.New("the group's plan assigns no payment in a retired treasury; upgrade every signer, and run this again")
 		}
 		var list charter.Assignments
 		var err error

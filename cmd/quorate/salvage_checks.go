@@ -195,12 +195,12 @@ func checkEnded(ctx context.Context, cmd *cobra.Command, nodes *ledgerNodes, c *
 			"and every copy of the others is destroyed, give --%[3]s %[4]s/%[2]d", err, unseen.Wallet, destroyedFlag, unseen.Address)
 	}
 	if unmoved, ok := errors.AsType[succession.Unmoved](err); ok {
-		if unknown {
-			err = fmt.Errorf("%w.\nIts successor's charter is too old to say how it ended. Only if it closed by a vote, and was not salvaged, give --%s %s", err, closedFlag, string(unmoved))
-		}
-		return fmt.Errorf("%w.\nHave its operators run 'quorate succession move', and wait until that is confirmed; the directory must list that group. "+
+		err = fmt.Errorf("%w.\nHave its operators run 'quorate succession move', and wait until that is confirmed; the directory must list that group. "+
 			"If it has no coin to move, pay one to its address first.\nOnly if too few of its keys are left to sign, and every copy of the others is destroyed, give --%s %s",
 			err, destroyedFlag, string(unmoved))
+		if unknown {
+			err = fmt.Errorf("%w.\nThe charter is too old to say how that group ended. Only if it closed by a vote, and was not salvaged, give --%s %s", err, closedFlag, string(unmoved))
+		}
 	}
 	return err
 }

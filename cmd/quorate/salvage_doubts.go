@@ -30,7 +30,7 @@ func (f *stoppedSigner) checkCounts(fromOriginals bool) error {
 	}
 	for _, key := range f.secrets.Older {
 		if _, seated := members.SeatOf(key.Public()); !seated {
-			return fmt.Errorf("the wallet key %x is in no wallet of the chain of eras, so the group may have begun a later one; %s. "+
+			return fmt.Errorf("the wallet key %v is in no wallet of the chain of eras, so the group may have begun a later one; %s. "+
 				"Only if the vote for that wallet never passed, move that key's file to another folder", key.Public(), adviceOnEras)
 		}
 	}

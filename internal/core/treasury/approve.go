@@ -28,7 +28,7 @@ func (t *Treasury) takeApprovals(approvals []*charter.Approval, out *Outcome) {
 		}
 		book, a := t.bookOf(change.Treasury, t.wake)
 		switch {
-		case t.objection(change, a) != nil, t.ignoresPause(change, book), !book.Approve(approval, g.market.now):
+		case t.objection(change, a) != nil, t.ignoresPause(change, book), t.ignoresAssign(change, book), !book.Approve(approval, g.market.now):
 		case change.Action == charter.Pause:
 			t.enact(change, out)
 		case book.MakeDue(change, g.epoch, g.latest()):
@@ -226,7 +226,8 @@ func (t *Treasury) Wants(approval *charter.Approval) bool {
 	if approval.Change.Version > book.Version() {
 		return true
 	}
-	return t.objection(approval.Change, a) == nil && !t.ignoresPause(approval.Change, book) && book.Wants(approval, t.group().market.now)
+	ignored := t.ignoresPause(approval.Change, book) || t.ignoresAssign(approval.Change, book)
+	return t.objection(approval.Change, a) == nil && !ignored && book.Wants(approval, t.group().market.now)
 }
 
 // Objection returns why the group would ignore every approval of a change that has passed

@@ -164,7 +164,7 @@ func (a *account) inheritRecord(name string, r *request.Record) error {
 		a.totals.Received++
 		a.enter(&record{number: a.records.count, amount: r.Amount}, givenUp)
 	}
-	return nil
+	return a.inheritRejections(a.records.count, r.Rejections)
 }
 
 func (a *account) inherited(r record) bool {

@@ -104,7 +104,7 @@ func (a *account) describeAt(r record, id string, status request.Status) request
 	}
 	switch {
 	case r.refusal != "":
-		d.Status = request.Refused
+		d.Status, d.Rejections = request.Refused, a.rejections(&r)
 	case status == request.Refused:
 		d.Refusal, d.Rejections = r.reason().refuses(), a.rejections(&r)
 	case status > request.Received:

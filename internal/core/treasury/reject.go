@@ -11,7 +11,7 @@ import (
 )
 
 // A rejection cancels a pending request, and a page keeps who said no, and why. To everything else the request is simply
-// cancelled: to receipts, handovers, salvage and the clients of earlier releases.
+// cancelled: to receipts and the clients of earlier releases.
 //
 // One of the policy's approvers rejects alone. If the operators approve, it takes enough of them to include an honest
 // one. Otherwise one faulty signer, which holds its operator's key, could use up the id of every request under review.
@@ -38,11 +38,31 @@ func (a *account) vetoes(number uint64) (vetoes []veto) {
 	return vetoes
 }
 
-func (a *account) setVetoes(number uint64, vetoes []veto) {
+func pageOfVetoes(vetoes []veto) []byte {
 	page := codec.AppendInt(nil, len(vetoes))
 	for _, v := range vetoes {
 		page = codec.AppendBytes(codec.AppendBytes(append(page, v.key[:]...), v.By), v.Reason)
 	}
+	return page
+}
+
+// inheritRejections keeps those of a predecessor's request. Their keys decide nothing any more.
+func (a *account) inheritRejections(number uint64, rejections []request.Rejection) error {
+	if rejections == nil {
+		return nil
+	} else if a.charter.PlanVersion < int(rejectionsInherited) {
+		return fmt.Errorf("its rejections need a charter with a plan_version of %d or later", rejectionsInherited)
+	}
+	vetoes := make([]veto, len(rejections))
+	for i, no := range rejections {
+		vetoes[i].Rejection = no
+	}
+	a.records.store.Set(vetoesKey(number), pageOfVetoes(vetoes))
+	return nil
+}
+
+func (a *account) setVetoes(number uint64, vetoes []veto) {
+	page := pageOfVetoes(vetoes)
 	a.records.store.Set(vetoesKey(number), page)
 	a.agreed.noteBytes(noteRejected, appendNumbers(slices.Clip(page), number))
 }
@@ -94,7 +114,8 @@ func (a *account) reject(r *record, key [32]byte, reason string) *request.Error 
 
 // rejections returns those that have ended a request which is cancelled.
 func (a *account) rejections(r *record) (rejections []request.Rejection) {
-	if !r.marked(markReviewed) {
+	inherited := r.refusal == request.CodeCancelled && a.inherited(*r) && a.charter.PlanVersion >= int(rejectionsInherited)
+	if !inherited && !r.marked(markReviewed) {
 		return nil
 	}
 	for _, v := range a.vetoes(r.number) {

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/rules"
 	"quorate/internal/identity/charter"
 )
 
@@ -196,6 +197,11 @@ func (a *account) doubtAbout(r record) *request.Error {
 		return errUnproven
 	}
 	return nil
+}
+
+// ignoresAssign reports whether a change would assign payments once a handover is final.
+func (t *Treasury) ignoresAssign(change charter.Change, book *rules.Book) bool {
+	return change.Action == charter.Assign && book.Closed() && (t.Closed() || !t.group().has(retiredAssign))
 }
 
 // assign carries out a quorum's change. It passes over an entry that doesn't fit, so no payment confirms two requests

@@ -177,15 +177,14 @@ func (w *world) heldForEver(id string) bool {
 // readHandover asks a signer for the handover as an operator would, and calls given if there is one.
 func (w *world) readHandover(n *node, given func()) {
 	var file []byte
-	rejections := map[uint64][]request.Rejection{}
 	view := func(t *plan.View) (err error) {
-		file, err = w.exportFrom(n, t, rejections)
+		file, err = w.exportFrom(n, t)
 		return err
 	}
 	n.call(func(p *process, now time.Time) {
 		p.replica.ReadStatuses(now, view, func(err error) {
 			if n.answers(err) && file != nil {
-				w.handedOver(n, file, rejections)
+				w.handedOver(n, file)
 				given()
 			}
 		})
@@ -193,8 +192,7 @@ func (w *world) readHandover(n *node, given func()) {
 }
 
 // exportFrom returns nothing until the signer says that its list is final. An error is the disk's.
-// The file doesn't say who rejected a request, so that is noted beside it, by the request's number.
-func (w *world) exportFrom(n *node, t *plan.View, rejections map[uint64][]request.Rejection) ([]byte, error) {
+func (w *world) exportFrom(n *node, t *plan.View) ([]byte, error) {
 	header, unsettled := t.Handover()
 	if !t.Closed() || unsettled > 0 {
 		return nil, nil
@@ -213,7 +211,6 @@ func (w *world) exportFrom(n *node, t *plan.View, rejections map[uint64][]reques
 		if err != nil {
 			return nil, err
 		}
-		rejections[record.Number] = record.Rejections
 		_ = out.Add(&record) // Close repeats it
 	}
 	if _, err := out.Close(); err != nil && n.liar == nil {
@@ -223,7 +220,7 @@ func (w *world) exportFrom(n *node, t *plan.View, rejections map[uint64][]reques
 }
 
 // handedOver checks that all honest signers give one file, and that it is true from the first moment.
-func (w *world) handedOver(n *node, file []byte, rejections map[uint64][]request.Rejection) {
+func (w *world) handedOver(n *node, file []byte) {
 	s := &w.succession
 	if s.file == nil {
 		s.file, s.handed = file, map[handedID]request.Record{}
@@ -233,7 +230,7 @@ func (w *world) handedOver(n *node, file []byte, rejections map[uint64][]request
 				if _, twice := s.handed[handedID{r.Treasury(), r.ID}]; twice {
 					return errors.New("its id came before")
 				}
-				r.Script, r.Rejections = bytes.Clone(r.Script), rejections[r.Number]
+				r.Script = bytes.Clone(r.Script)
 				s.handed[handedID{r.Treasury(), r.ID}] = *r
 				w.told(n, *r, request.Unknown)
 				return nil

@@ -87,6 +87,7 @@ type Rules struct {
 	Version   uint64
 	Paused    bool
 	Closed    bool
+	Retired   bool // it is closed, and its group is not
 	Successor string
 	Circular  bool
 	Policy    *charter.Policy // nil in the group's own rules
@@ -108,6 +109,7 @@ type Rules struct {
 func Decode(network bitcoin.Network, told client.Rules) (s Rules, err error) {
 	s = Rules{
 		Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor, Circular: told.Circular,
+		Retired:     told.Closed && told.OneOfSeveral && !told.GroupClosed,
 		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created, Amended: told.Amended,
 		Amendable: told.Amendable, Closing: told.Closing, Moves: DecodeMoveBudget(told.Moves),
 	}

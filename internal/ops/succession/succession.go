@@ -93,10 +93,11 @@ func (set Contents) Fits(r *request.Record) bool {
 // Export writes a closed group's handover. Enough signers vouch for every part of it to include an
 // honest one. It calls progress with the number of requests read so far.
 func Export(ctx context.Context, g Closing, to io.Writer, progress func(read int64)) (Summary, error) {
-	return export(ctx, g, Lineage, to, progress)
+	return export(ctx, g, Lineage, true, to, progress)
 }
 
-func export(ctx context.Context, g Closing, earlier func(*charter.Committee) string, to io.Writer, progress func(int64)) (s Summary, err error) {
+// export can leave the rejections out, as releases up to 0.7.0 did.
+func export(ctx context.Context, g Closing, earlier func(*charter.Committee) string, withRejections bool, to io.Writer, progress func(int64)) (s Summary, err error) {
 	c := g.Charter()
 	told, err := g.Handover(ctx)
 	switch {
@@ -121,6 +122,9 @@ func export(ctx context.Context, g Closing, earlier func(*charter.Committee) str
 			var r request.Record
 			if r, err = recordOf(c.Network, &page.Results[i]); err == nil {
 				count(&r)
+				if withRejections {
+					r.Rejections = page.Results[i].Rejections.All()
+				}
 				err = w.Add(&r)
 			}
 		}
@@ -180,7 +184,12 @@ func Check(ctx context.Context, g Closing, successor *charter.Charter, progress 
 		return s, err
 	}
 	earlier := func(last *charter.Committee) string { return LineageFor(last, successor.Predecessor.Earlier) }
-	s, err = export(ctx, g, earlier, io.Discard, progress)
+	s, err = export(ctx, g, earlier, true, io.Discard, progress)
+	if err == nil && s.Predecessor != successor.Predecessor && s.Refused > 0 {
+		if older, err := export(ctx, g, earlier, false, io.Discard, progress); err != nil || older.Predecessor == successor.Predecessor {
+			return older, err
+		}
+	}
 	if err == nil && s.Predecessor != successor.Predecessor {
 		return s, fmt.Errorf("the charter begins with %d requests and the digest %x, but this group's handover has %d and %x: don't accept it",
 			successor.Predecessor.Requests, successor.Predecessor.Digest, s.Requests, s.Digest)

@@ -3,13 +3,17 @@ package succession
 import (
 	"context"
 	"io"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"quorate/client"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/server/api/wire"
 )
 
 // closed is a group that has recorded nothing.
@@ -46,7 +50,7 @@ func TestOnlyAnEarlierReleasesExportMayLackTheEarlierGroups(t *testing.T) {
 				c.PlanVersion--
 			}
 		}).Charter
-		s, err := export(t.Context(), g, func(*charter.Committee) string { return "" }, io.Discard, func(int64) {})
+		s, err := export(t.Context(), g, func(*charter.Committee) string { return "" }, true, io.Discard, func(int64) {})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -76,5 +80,42 @@ func TestForebearsAreFoundThoughEachCharterNamesOnlyOne(t *testing.T) {
 			t.Errorf("of %d that are listed it finds %d, with %d errors", want, found, failures)
 		}
 		delete(listed, salvaged.Charter.Address())
+	}
+}
+
+// rejecting is a closed group whose one request was rejected.
+type rejecting struct{ closed }
+
+func (r rejecting) Handover(context.Context) (client.Handover, error) {
+	return client.Handover{Closed: true, Names: r.names, Requests: 1}, nil
+}
+
+func (rejecting) List(context.Context, client.Query) (client.Page, error) {
+	r := client.Result{
+		Number: 1, Requester: chartertest.RequesterName, ID: "a", Address: salvaged.Charter.Address(), Amount: 5000,
+		Status: client.Refused, Error: &wire.Error{Code: client.CodeCancelled},
+	}
+	err := r.Rejections.UnmarshalJSON([]byte(`[{"by":"ann","reason":"on a list"}]`))
+	return client.Page{Results: []client.Result{r}, Next: 1}, err
+}
+
+func TestAnExportHasTheRejectionsAndAnEarlierReleasesMayLackThem(t *testing.T) {
+	header, _ := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e6)).Remains().Header(0)
+	g := rejecting{closed{names: header.Names}}
+	g.charter = salvaged.Charter
+	var present, earlier strings.Builder
+	withThem, err := Export(t.Context(), g, &present, func(int64) {})
+	require.NoError(t, err)
+	without, err := export(t.Context(), g, Lineage, false, &earlier, func(int64) {})
+	require.NoError(t, err)
+	require.Contains(t, present.String(), "on a list")
+	require.NotContains(t, earlier.String(), "on a list")
+
+	other := withThem
+	other.Digest[0]++
+	for s, sound := range map[Summary]bool{withThem: true, without: true, other: false} {
+		next := chartertest.New(2, 2, func(c *charter.Charter) { c.PlanVersion, c.Predecessor = charter.FirstSalvagePlan, s.Predecessor }).Charter
+		_, err := Check(t.Context(), g, next, func(int64) {})
+		require.Equal(t, sound, err == nil, "%v", err)
 	}
 }

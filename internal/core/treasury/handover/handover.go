@@ -26,11 +26,12 @@ const Magic = "quorate handover "
 
 // Format 2 has [Header.Unassigned]. A file with none is in format 1, so that every release exports the same bytes.
 // Format 3 is that of several treasuries. Format 4 adds the fields from [Header.Salvage] on, and each payment's treasury.
+// In any format, a request that was rejected ends with who did so, and why. Releases up to 0.7.0 neither write nor read that.
 const format1, format2, format3, format4 = Magic + "1\n", Magic + "2\n", Magic + "3\n", Magic + "4\n"
 
 const (
 	maxHeader    = 64 << 20
-	maxRecord    = 1 << 10
+	maxRecord    = 1<<10 + charter.MaxApprovers*2*(2+request.MaxReason)
 	maxRequester = len("4294967295/") + charter.MaxName
 	// maxVout is what a successor's records can hold. A wallet may pay more requests at once than a group
 	// does, but no transaction within [bitcoin.MaxTxBytes] has so many outputs.
@@ -156,7 +157,7 @@ func (w *Writer) Add(r *request.Record) error {
 		}
 		b = binary.AppendUvarint(append(b, r.TxID[:]...), uint64(r.Vout))
 	case request.Refused:
-		b = codec.AppendBytes(b, r.Refusal)
+		b = appendRejections(codec.AppendBytes(b, r.Refusal), r.Rejections)
 	case request.Received:
 	default:
 		w.err = fmt.Errorf("request %d is still %v", r.Number, r.Status)
@@ -272,9 +273,25 @@ func readRecord(part *codec.Reader, number uint64) request.Record {
 		r.Vout = uint32(part.Int(maxVout))
 	case request.Refused:
 		r.Refusal = request.Code(part.Bytes(part.Len()))
+		r.Rejections = readRejections(part, r.Refusal)
 	case request.Received:
 	default:
 		part.Fail("it is %v", r.Status)
 	}
 	return r
+}
+
+func appendRejections(dst []byte, all []request.Rejection) []byte {
+	for _, no := range all {
+		dst = codec.AppendBytes(codec.AppendBytes(dst, no.By), no.Reason)
+	}
+	return dst
+}
+
+// readRejections takes the rest of a cancelled request's part.
+func readRejections(part *codec.Reader, refusal request.Code) (all []request.Rejection) {
+	for refusal == request.CodeCancelled && part.Len() > 0 && len(all) < charter.MaxApprovers {
+		all = append(all, request.Rejection{By: string(part.Bytes(request.MaxReason)), Reason: string(part.Bytes(request.MaxReason))})
+	}
+	return all
 }

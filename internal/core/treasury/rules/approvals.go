@@ -105,8 +105,8 @@ func (b *Book) applies(a *charter.Approval, now int64) bool {
 		return b.paused && !expired
 	case change.Action == charter.Cancel, change.Action == charter.Create, change.Action.Enveloped(), change.Action == charter.SendBack:
 		return !expired
-	case change.Action == charter.Assign: // a closed group's handover is final
-		return !expired && !b.Closed()
+	case change.Action == charter.Assign: // the book can't tell a retired treasury from a closed group
+		return !expired
 	case change.Action == charter.Close, change.Action == charter.Sweep, change.Action == charter.Retire:
 		return !expired && b.closureApplies(change)
 	default:

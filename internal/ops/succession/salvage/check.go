@@ -163,6 +163,9 @@ func (c *checker) check(r *request.Record) (err error) {
 				"if this folder has recorded more requests or payments than the one that was salvaged, salvage this one", r.Requester, r.ID, r.Status, own.ID, own.Status)
 		}
 	}
+	if own.Status == request.Refused && r.Rejections != nil && !slices.Equal(own.Rejections, r.Rejections) {
+		return fmt.Errorf("it has other rejections of %s's %q than this data folder", r.Requester, r.ID)
+	}
 	c.ahead = c.ahead || r.Number > c.disk.Requests() || c.inherited(r) && r.Status != own.Status
 	if c.inherited(r) && r.Status == request.Received {
 		c.lastOpen = r.Number
