@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -63,7 +64,8 @@ func rulesShowCommand() *cobra.Command {
 		case *asTOML && state.Policy == nil:
 			return usageError("a policy belongs to one treasury: name its number")
 		case *asTOML:
-			text, err := state.Policy.TOML()
+			noteRetired(s, state.Policy)
+			text, err := s.Committee().WithoutRetired(state.Policy).TOML()
 			if err == nil {
 				_, err = stdout.Write(text)
 			}
@@ -75,6 +77,7 @@ func rulesShowCommand() *cobra.Command {
 		}
 		if state.Policy != nil {
 			fmt.Fprintln(stdout, "  "+strings.Join(review.Describe(state.Policy), "\n  "))
+			noteRetired(s, state.Policy)
 		}
 		for _, pending := range state.Pending {
 			fmt.Fprintln(stdout)
@@ -140,6 +143,13 @@ func choosePending(s session, now review.Rules, args []string) (charter.Change, 
 		return charter.Change{}, fmt.Errorf("that change can't be undone, and has its own command: see 'quorate treasury %v --help'", pending.Action)
 	}
 	return pending.Change, nil
+}
+
+func noteRetired(s session, p *charter.Policy) {
+	if s.Committee().WithoutRetired(p) != p {
+		fmt.Fprintln(os.Stderr, "This policy lists an identity that has lost its seat, and that counts for nothing. "+
+			"With --toml it has a key that nobody holds in that place: put the new key there, or remove the entry.")
+	}
 }
 
 func errNotPending(treasury uint32, digest string) error {

@@ -25,6 +25,9 @@ func TestAGroupUpgradesOneSignerAtATime(t *testing.T) {
 func upgradeInTurn(t *testing.T, old *rig.Release) {
 	g := group{rig.Found(t, old)}
 	g.set(inFolder, g.All...)
+	if old.Wallets { // such a release makes no folder by itself
+		g.makeFolders(g.All...)
+	}
 	g.Replace(old, g.All...)
 	g.AwaitReady(g.All...)
 	g.MakeHistory(old)

@@ -87,7 +87,7 @@ func TestAGroupOf070UpgradesOneSignerAtATime(t *testing.T) {
 	rules, err := w.Client.Rules(w.ctx)
 	w.must(err)
 	w.enact(charter.Change{Action: charter.SetPolicy, Version: rules.Version, Policy: &policy})
-	w.prints("screen", "rules", "show")
+	w.prints("is frozen until", "rules", "show")
 	w.replace(6, false)
 	w.deposit(coinIn(second, 0, 42), coinIn(second, 0, 43), coinIn(w.Charter.Wallet(), 0, 44))
 	w.prints("in 2 deposits", "balance")

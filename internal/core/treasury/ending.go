@@ -126,7 +126,7 @@ func (a *account) pausedSince(left Bequest) bool {
 func (a *account) bequestKey() paged.Key { return ownKey(spaceRoster, partBequests, a.number) }
 
 func (a *account) bequeath() {
-	left := handover.Bequest{Names: a.rules.AppendNames(nil), Policy: a.rules.Policy(), Paused: a.rules.Paused()}
+	left := handover.Bequest{Names: a.rules.AppendNames(nil), Policy: a.policyToBequeath(), Paused: a.rules.Paused()}
 	if left.RetiredTo, _ = a.rules.Successor(); !a.rules.Closed() {
 		a.rules.Follow(charter.Change{Action: charter.Close})
 		a.followChange(charter.Close)

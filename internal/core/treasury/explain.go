@@ -81,7 +81,7 @@ func (a *account) explainHeld(r *record) string {
 	if r.reason() == forRoom {
 		lack = cmp.Or(a.lacks(one(r.amount, true), a.releasable(), a.room()), lack)
 	}
-	if !a.rules.Lists(r.requester, r.key()) {
+	if !a.listsKeyOf(r) {
 		barred = request.CodeKeyNotListed
 	}
 	switch atRisk := a.rules.Closed() && !a.needsOnlyTime(r); {

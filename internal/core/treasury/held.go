@@ -59,7 +59,7 @@ func (a *account) needsOnlyTime(r *record) bool {
 
 func (a *account) holdUnlisted() {
 	if a.paused() {
-		a.sift(served[:], forKey, func(r *record) bool { return !a.rules.Lists(r.requester, r.key()) })
+		a.sift(served[:], forKey, func(r *record) bool { return !a.listsKeyOf(r) })
 	}
 }
 
@@ -188,7 +188,7 @@ func (a *account) countVolume(r *record) {
 // reasonFor returns the line of the first thing that a held request lacks, or else what [account.lackOf] does.
 func (a *account) reasonFor(c *candidate) (reason, guard) {
 	switch r := c.held; {
-	case !a.rules.Lists(r.requester, r.key()):
+	case !a.listsKeyOf(r):
 		return forKey, guard{}
 	case a.forbids(r) != "":
 		return forPolicy, guard{}

@@ -2,13 +2,14 @@ package treasury
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 )
 
 // A policy may list a member's identity as an approver's key or a requester's. No change of seats can edit every policy,
-// so the plan overlooks such an entry once the identity is retired.
+// so the plan takes such a key for one that the policy has dropped, and hands it on to no successor.
 
 const (
 	// retiredKeysVoid: an identity that has lost its seat has no role in any policy.
@@ -28,6 +29,31 @@ func (g *agreement) errRetired(key ed25519.PublicKey) *request.Error {
 		return ErrKeyNotListed
 	}
 	return nil
+}
+
+// listsKeyOf reports whether a request's key still counts.
+func (a *account) listsKeyOf(r *record) bool {
+	key := r.key()
+	return a.rules.Lists(r.requester, key) && !a.agreed.isVoid(key[:])
+}
+
+// followSeats is a step of a wake. It holds the requests of identities that were retired since the last.
+func (a *account) followSeats() {
+	link, changed := a.agreed.committee.Began()
+	if !changed || a.woken > link.Base || a.backlog.waiting == 0 {
+		return
+	}
+	if slices.ContainsFunc(a.rules.Policy().Requesters, func(r charter.Requester) bool { return a.agreed.isVoid(r.Key) }) {
+		a.sift(served[:], forKey, func(r *record) bool { return a.agreed.isVoid(new(r.key())[:]) })
+	}
+}
+
+// policyToBequeath returns the policy that a successor inherits.
+func (a *account) policyToBequeath() *charter.Policy {
+	if !a.agreed.has(retiredKeysVoid) {
+		return a.rules.Policy()
+	}
+	return a.agreed.committee.WithoutRetired(a.rules.Policy())
 }
 
 // checkReplacement is [charter.Committee.Check] under the running plan.

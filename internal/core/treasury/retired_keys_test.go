@@ -3,12 +3,16 @@ package treasury_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 )
@@ -54,5 +58,34 @@ func TestAThirdRotationMustAcceptItsExposure(t *testing.T) {
 		require.Equal(t, refused, w.Objection(rotation) != nil, "plan %d", plan)
 		rotation.Replaces.Exposed = true
 		require.NoError(t, w.Objection(rotation))
+	}
+}
+
+func TestARetiredRequestersRequestsAreHeldAndNoSuccessorListsItsKey(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(10, 1e8), listingOperators)
+	w.Settle(10)
+	setPolicy(w, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait, p.Approvals, p.Delay = 100, 5*time.Second, 0, 5*time.Second
+	})
+	for id, amount := range map[string]bitcoin.Amount{"gathering": 5000, "pending": 20_000} {
+		require.Nil(t, sendAs(w, "signer6", request.Withdrawal{ID: id, Script: treasurytest.Payee, Amount: amount}).Err)
+	}
+	giveSeat6ToHal(t, w, func(*treasury.Payload) {})
+	runFor(w, 12*perSecond)
+	require.EqualValues(t, 2, w.Summary().HeldRequests)
+	require.Zero(t, w.Summary().Totals.Paid)
+
+	w.Create(1, &w.Group.Charter.Policy)
+	w.Settle(100)
+	carryOut(w, closeGroup)
+	w.Settle(100)
+	salvaged, _, err := w.Remains().Bequest(1)
+	require.NoError(t, err)
+	closed := handover.ReadBequest(codec.NewReader(must(w.Bequests(1))[0].Content))
+	for _, p := range []*charter.Policy{w.Remains().Policy(), salvaged.Policy, closed.Policy} {
+		require.Len(t, p.Approvers, 2, "with fewer, the policy could be looser")
+		require.NotContains(t, string(must(p.TOML())), fmt.Sprintf("%x", publicOf("signer6")))
+		require.Contains(t, string(must(p.TOML())), fmt.Sprintf("%x", publicOf("signer0")))
+		require.NoError(t, w.Group.Charter.CheckChange(charter.Change{Action: charter.SetPolicy, Policy: p}))
 	}
 }

@@ -67,7 +67,9 @@ func (r Remains) Closed() bool { return r.t.Closed() }
 func (r Remains) Charter() *charter.Charter { return r.t.charter }
 
 // Policy returns the last of treasury 0 that the signer knew of. The group may have changed it since.
-func (r Remains) Policy() *charter.Policy { return r.t.first().rules.Policy() }
+func (r Remains) Policy() *charter.Policy {
+	return r.t.group().committee.WithoutRetired(r.t.first().rules.Policy())
+}
 
 // KnownTreasuries returns how many the signer knew of.
 func (r Remains) KnownTreasuries() uint32 { return r.t.Treasuries() }
@@ -155,7 +157,7 @@ func (r Remains) unproven() uint64 {
 func (r Remains) Bequest(n uint32) (left *handover.Bequest, version uint64, err error) {
 	defer paged.Catch(&err)
 	book := r.book(n)
-	left = &handover.Bequest{Names: book.AppendNames(nil), Policy: book.Policy(), Paused: book.Paused()}
+	left = &handover.Bequest{Names: book.AppendNames(nil), Policy: r.t.group().committee.WithoutRetired(book.Policy()), Paused: book.Paused()}
 	if left.RetiredTo, _ = book.Successor(); n >= r.KnownTreasuries() {
 		return left, 0, nil
 	}
