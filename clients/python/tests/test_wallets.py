@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 from cluster import ClusterCase
@@ -95,3 +96,12 @@ class WalletsTest(ClusterCase):
         with self.assertRaisesRegex(ValueError, "wallet 0 is closed"):
             offline.address(7, wallet=0)
         self.assertEqual(offline.address(7, wallet=2), addresses[-1])
+
+        cursor, directory = client.balance().cursor, (dev / "directory.toml").read_text()
+        ledger = tomllib.loads(directory)["treasury"][0]["ledger"]
+        quorate("faucet", "--ledger", ledger, "--to", addresses[0], "--amount", 60_000)
+        event = next(e for e in client.events(cursor, uncredited=True) if not e.empty)
+        [late] = client.uncredited().items
+        self.assertEqual((event.uncredited, event.deposit), (late, None))
+        self.assertEqual((late.address, late.uncredited_amount), (addresses[0], 60_000))
+        self.assertTrue(next(client.events(cursor)).empty)

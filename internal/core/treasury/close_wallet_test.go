@@ -261,6 +261,51 @@ func TestNothingIsWrittenOffBeforeTheClosingPoint(t *testing.T) {
 	require.Contains(t, credits(t, c.World), coin.Outpoint)
 }
 
+// allInWallet0 returns a group that has only six coins, all in wallet 0.
+func allInWallet0(t *testing.T, plan int, edits ...func(*charter.Charter)) *closer {
+	c := &closer{World: groupUnder(plan, 1, edits...), t: t}
+	for range 6 {
+		c.pay(bitcoin.Place{}, 1e6)
+	}
+	c.settle()
+	beginWallet(t, c.World, func() {}, 0)
+	return c
+}
+
+func TestAWriteOffLeavesTheCoinsOfARequestThatIsHeldForVolume(t *testing.T) {
+	for _, plan := range []int{7, 8} {
+		c := allInWallet0(t, plan, func(c *charter.Charter) {
+			c.Policy.VolumeLimit, c.Policy.VolumeWindow, c.Policy.ReviewAbove, c.Policy.Delay = 4e6, time.Hour, 2_500_000, time.Second
+		})
+		answer(c.World, "small", 1_800_000)
+		answer(c.World, "large", 3e6)
+		for c.Summary().HeldRequests == 0 {
+			c.Step()
+		}
+		c.vote(6e6)
+		require.Equal(t, plan == 7, c.closesWithin(50, func() {}))
+		if plan == 8 {
+			require.Contains(t, c.status("large").Waiting, request.CodeVolumeLimit)
+			require.NotZero(t, c.closed().WrittenOff.Coins)
+			sendAs(c.World, requester, request.Withdrawal{ID: "large", Cancel: true})
+			require.True(t, c.closesWithin(50, func() {}))
+		}
+	}
+}
+
+func TestAWriteOffGoesOnOnceTheRequestThatItWaitedForIsHeld(t *testing.T) {
+	for _, plan := range []int{7, 8} {
+		c := allInWallet0(t, plan, sharing10)
+		answer(c.World, "a", 3e6)
+		c.vote(6e6)
+		require.False(t, c.closesWithin(20, func() {}))
+		lower := c.Group.Charter.Policy
+		lower.MaxAmount = 1e6
+		carryOut(c.World, charter.Change{Action: charter.SetPolicy, Policy: &lower})
+		require.Equal(t, plan == 8, c.closesWithin(20, func() {}))
+	}
+}
+
 func TestNoFrozenCoinIsSentBackToAClosedWallet(t *testing.T) {
 	c := newCloser(t, 8, 2)
 	carryOut(c.World, c.screening())

@@ -13,13 +13,14 @@ import (
 )
 
 // After the closing point, a *pass* visits each treasury in turn, and takes their confirmed coins out of its pool. It ends early once
-// none is left. If it leaves some, the next pass begins after the group's next event.
+// none is left. If it leaves some, the next pass begins after the group's next event, or once a woken treasury can give up more.
 //
 // Invariants:
 //
 //  1. One vote writes off no more than its sum. And it writes off nothing while more is left than it may still take, since the
 //     wallets could then not close.
-//  2. A coin goes only if the waiting requests can do without it, within their bounds on fees.
+//  2. A coin goes only if the waiting requests can do without it, within their bounds on fees. That includes the held ones
+//     which the funds cover, and which need no change of the rules.
 //
 // A repeal ends the passes, and brings no coin back.
 
@@ -78,27 +79,60 @@ func (a *account) takeToWriteOff(below int, work *int) (coins []bitcoin.Coin, do
 	a.pool.Seek(below)
 	a.pool.Restore(0, uint64(*work))
 	a.stow()
-	spare := a.unclaimed()
-	mayTake := func() bool {
-		_, largest := a.pool.LargestOld()
-		return largest > 0 && min(largest, bitcoin.MaxAmount) <= spare
-	}
-	if mayTake() {
+	if a.mayWriteOff() {
 		all, _ := a.pool.Total(pool.Confirmed)
-		coins = a.pool.TakeOld(pool.Haul{Least: 1, Coins: *work, Value: spare, Work: *work})
+		coins = a.pool.TakeOld(pool.Haul{Least: 1, Coins: *work, Value: a.unclaimed(), Work: *work})
 		*work -= int(min(all, uint64(*work)))
-		spare = a.unclaimed()
 	}
-	return coins, !mayTake() && !a.pool.Restoring()
+	return coins, !a.mayWriteOff() && !a.pool.Restoring()
+}
+
+// mayWriteOff reports whether the largest of the coins that the pool seeks can go.
+func (a *account) mayWriteOff() bool {
+	_, largest := a.pool.LargestOld()
+	return largest > 0 && min(largest, bitcoin.MaxAmount) <= a.unclaimed()
+}
+
+// recallWriteOff asks for one more pass if the epoch has freed a coin that the last one had to leave. A hold does that with no event.
+func (t *Treasury) recallWriteOff() {
+	g := t.group()
+	if !g.has(writeOffHeedsHeld) || !g.pastClosingPoint() {
+		return
+	}
+	for _, a := range t.awake {
+		a.pool.Seek(g.closing.closingBelow())
+		if a.mayWriteOff() {
+			g.writeOff.seen = 0
+		}
+	}
 }
 
 // unclaimed returns how much the pool can lose, and still pay the waiting requests within their bounds on fees.
 func (a *account) unclaimed() bitcoin.Amount {
 	claim := a.backlog.claim(a.wallet.Reserve(a.rate))
-	if claim == 0 {
+	kept := a.keptForHeld()
+	if claim+kept == 0 {
 		return bitcoin.MaxAmount
 	}
-	return min(a.slack(), a.guardedWorth(a.backlog.guard, a.rate)-claim)
+	if claim == 0 {
+		return a.slack() - kept
+	}
+	return min(a.slack(), a.guardedWorth(a.backlog.guard, a.rate)-claim) - kept
+}
+
+// keptForHeld returns what a write-off leaves for the held requests that may yet be paid as things are.
+func (a *account) keptForHeld() (kept bitcoin.Amount) {
+	if !a.agreed.has(writeOffHeedsHeld) || a.backlog.held == 0 {
+		return 0
+	}
+	margin := a.wallet.Margin(a.rate)
+	for _, why := range held {
+		needsMore := why == forFunds || why == forLimit || why == forPolicy || why == forKey
+		if l := a.backlog.line(why); l.Len() > 0 && (!needsMore || l.unseen > 0) {
+			kept = min(kept+l.claim(margin)+margin, maxLineAmount)
+		}
+	}
+	return kept
 }
 
 // bookWriteOff enters what one step has taken from a treasury.

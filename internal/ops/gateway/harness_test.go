@@ -41,9 +41,11 @@ type world struct {
 	down   atomic.Int64                        // so many signers fail, counted from the last
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T) *world { return worldOf(t, apitest.New(20)) }
+
+func worldOf(t *testing.T, group *apitest.Group) *world {
 	t.Parallel()
-	w := &world{T: t, group: apitest.New(20)}
+	w := &world{T: t, group: group}
 	w.key = w.group.Secrets.Requester
 	policy := w.group.Charter().Policy
 	policy.Addresses = 5

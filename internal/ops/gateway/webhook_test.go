@@ -88,8 +88,12 @@ func openState(t *testing.T) *State {
 }
 
 func (b *backEnd) follow(state *State, treasury uint32, first uint64, batch int) *running {
+	return b.followTypes(state, treasury, first, batch, DefaultTypes...)
+}
+
+func (b *backEnd) followTypes(state *State, treasury uint32, first uint64, batch int, types ...string) *running {
 	c := b.client(treasury)
-	filter, err := ParseTypes(DefaultTypes)
+	filter, err := ParseTypes(types)
 	b.must(err)
 	secrets, err := state.Secrets()
 	b.must(err)
