@@ -20,7 +20,8 @@ import (
 //  2. Only its release makes it a [Deposit], with an event and a place in the totals. So a back end that knows nothing of
 //     screening credits each released coin once, and no other.
 //  3. A return spends that one coin, has no change, and takes its fee from the coin. It is in neither the totals nor the volume.
-//  4. While a coin is frozen, the policy screens deposits, and so has an approver. A successor inherits that.
+//  4. No policy ends screening while a coin is frozen, so that keeps its approver. A successor inherits that. Only a salvage's
+//     late move is frozen under a policy that doesn't screen, and may need a vote for an approver.
 //
 // A release's own epoch may have only the time from before an idle spell. So it takes effect once that epoch is committed.
 

@@ -1,6 +1,7 @@
 package salvage_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"strings"
 	"testing"
@@ -144,4 +145,34 @@ func TestATrustedFolderListsTheDepositsOfATreasuryThatNeverScreened(t *testing.T
 	rows := g.credits(t, s, whileDead...)
 	require.Len(t, rows, 1, "the successor freezes what treasury 0 gets")
 	require.Regexp(t, "^1,", rows[0])
+}
+
+func TestALateMoveIsFrozenWhereASuccessorBeganWithScreening(t *testing.T) {
+	g := newGroup(latest)
+	plain, screens := g.Group.Charter.Policy, g.Group.Charter.Policy
+	screens.ScreenDeposits = true
+	screens.Approvers = []charter.Approver{{Name: "ann", Key: chartertest.Key("ann").Public().(ed25519.PublicKey)}}
+	g.Create(1, &screens)
+	g.Create(1, &plain)
+	for plan, want := range map[int][]bitcoin.Amount{7: {0, 0, 0}, treasury.Version: {1e6, 1e6, 0}} {
+		var file bytes.Buffer
+		written := must(salvage.Write(&file, g.original(), g.payments(), from(nil)))
+		next := newGroup(func(d *memstore.Disk) *treasurytest.World {
+			return treasurytest.Speaking(plan).Successor(d.State, treasurytest.Coins(1, 1e6), &file, func(c *charter.Charter) {
+				c.Threshold, c.Predecessor, c.PlanVersion, c.Policy = 4, written.Predecessor, plan, screens
+			})
+		})
+		var frozen []bitcoin.Amount
+		for n := range uint32(3) {
+			next.vote(charter.Change{Action: charter.SetPolicy, Treasury: n, Policy: &plain, Informed: true, EndsScreening: n < 2})
+			require.False(t, must(next.Account(n)).Rules().Policy.ScreenDeposits)
+			for i, d := range []ledger.Deposit{{From: ledger.Predecessor}, {From: ledger.Predecessor, Hops: 1}, {}} {
+				d.Treasury, d.Coins = n, []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{9, byte(n)}, Index: uint32(i)}, Amount: 1_000_000 << i}}
+				next.Deliver(d)
+			}
+			require.True(t, next.Settle(1000))
+			frozen = append(frozen, must(next.Account(n)).Summary().Frozen)
+		}
+		require.Equal(t, want, frozen, "under plan %d", plan)
+	}
 }
