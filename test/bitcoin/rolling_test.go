@@ -76,6 +76,7 @@ func TestAGroupOf070UpgradesOneSignerAtATime(t *testing.T) {
 	w.batch = 3
 	policy := w.Charter.Policy
 	policy.ScreenDeposits, policy.Approvers = true, []charter.Approver{{Name: "desk", Key: w.Client.PublicKey()}}
+	w.replace(6, false)
 	second := w.rotate(w.Charter.Wallet(), 0, 1, 2, 3, 4, 5, 6)
 	for index := range uint32(10) {
 		w.deposit(coinIn(second, 0, index))
@@ -88,7 +89,6 @@ func TestAGroupOf070UpgradesOneSignerAtATime(t *testing.T) {
 	w.must(err)
 	w.enact(charter.Change{Action: charter.SetPolicy, Version: rules.Version, Policy: &policy})
 	w.prints("is frozen until", "rules", "show")
-	w.replace(6, false)
 	w.deposit(coinIn(second, 0, 42), coinIn(second, 0, 43), coinIn(w.Charter.Wallet(), 0, 44))
 	w.prints("in 2 deposits", "balance")
 	list, err := w.Client.Screened(w.ctx, 0, 0)

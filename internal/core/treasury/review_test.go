@@ -123,7 +123,7 @@ func TestOnlyThePresentOperatorsReview(t *testing.T) {
 	wantAnswer(t, sendAs(w, "signer6", approval("a", 20_000)), request.Pending, "")
 	w.Group = w.Group.Replacing(6, "hal")
 	restart(w)
-	wantAnswer(t, sendAs(w, "signer6", approval("a", 20_000)), request.Unknown, request.CodeForbidden)
+	wantAnswer(t, sendAs(w, "signer6", approval("a", 20_000)), request.Unknown, request.CodeKeyNotListed)
 	wantAnswer(t, sendAs(w, "hal", approval("a", 20_000)), request.Pending, "") // the leaver's word has lapsed
 	wantAnswer(t, sendAs(w, "signer0", approval("a", 20_000)), request.Received, "")
 }
