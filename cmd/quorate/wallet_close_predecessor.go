@@ -1,63 +1,155 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"quorate/client"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
 )
 
-// A predecessor sweeps whatever reaches its old addresses, for as long as its signers run, and at first to wallet 0. The plan
-// can't see another group. So each voter's command reads those sweeps, or is told that the predecessor has ended.
+// An earlier group sweeps whatever reaches its old addresses, for as long as its signers run. A predecessor's sweep goes to wallet 0
+// at first, and any other's may have been redirected there. The plan can't see another group. So each voter's command reads
+// the sweeps of each, or is told that it has ended.
 
 const predecessorFlag = "predecessor"
 
-// withPredecessorFlags gives the flags of [vote.checkPredecessor] to a command that can vote to close a wallet.
+// withPredecessorFlags gives the flags of [vote.checkForebears] to a command that can vote to close a wallet.
 func withPredecessorFlags(cmd *cobra.Command) *cobra.Command {
-	cmd.Flags().String(predecessorFlag, "", "to close a successor's wallet: a `folder` with the predecessor's directory, and a key that may read all its treasuries")
+	cmd.Flags().StringArray(predecessorFlag, nil, "to close a successor's wallet: a `folder` with an earlier group's directory, and one of its operators' keys; may be repeated")
 	cmd.Flags().StringSlice(endedFlag, nil, "the `address` of another group whose signers have stopped for good, and so are not asked")
 	return cmd
 }
 
-// checkPredecessor fails unless the predecessor is known to send nothing more to the wallets below a number. One that was salvaged has ended.
-func (v *vote) checkPredecessor(ctx context.Context, below int, watched ledger.Extent) error {
+// A groupFolder is where a voter may find another group, and a key to read it with.
+type groupFolder struct {
+	flags  treasuryFlags
+	key    string // "" for the folder's own
+	listed *directory.Directory
+}
+
+// checkForebears fails unless each earlier group is known to send nothing more to the wallets below a number.
+func (v *vote) checkForebears(ctx context.Context, below int, watched ledger.Extent) error {
 	c := v.Charter()
-	ended, _ := v.cmd.Flags().GetStringSlice(endedFlag)
-	if !c.IsSuccessor() || c.Predecessor.Salvage != "" || slices.Contains(ended, c.Predecessor.Address) {
+	if !c.IsSuccessor() {
 		return nil
 	}
-	theirs, err := v.readPredecessorsSweeps(ctx)
+	folders, err := v.groupFolders()
 	if err != nil {
-		return fmt.Errorf("nothing was approved: the predecessor may still sweep deposits to the wallets that would close, and its sweeps could not be read: %s. "+
-			"Name a folder of that group with --%s, or give --%s %s if its signers have stopped for good", err.Error(), predecessorFlag, endedFlag, c.Predecessor.Address)
+		return err
 	}
-	if theirs.unswept {
-		return fmt.Errorf("nothing was approved: the predecessor has yet to sweep all its treasuries, and its sweep would go to wallet 0; %s", redirectAdvice)
+	var listed []*charter.Committee
+	for _, f := range folders {
+		for _, t := range f.listed.Treasuries {
+			listed = append(listed, t.Committee())
+		}
 	}
-	return v.checkNoneBelow(ctx, theirs, watched, below, "the predecessor's treasury", redirectAdvice)
+	ended, _ := v.cmd.Flags().GetStringSlice(endedFlag)
+	for _, address := range maySweep(c, listed) {
+		if slices.Contains(ended, address) {
+			continue
+		}
+		theirs, err := v.readSweepsOf(ctx, address, folders)
+		if err != nil {
+			return fmt.Errorf("nothing was approved: the charter names %s among its predecessors, which may still sweep deposits to the wallets that would close, "+
+				"and its sweeps could not be read: %s. Name a folder of that group with --%s, or give --%s %s if its signers have stopped for good",
+				address, err.Error(), predecessorFlag, endedFlag, address)
+		}
+		if theirs.unswept && address == c.Predecessor.Address {
+			return fmt.Errorf("nothing was approved: the predecessor has yet to sweep all its treasuries, and its sweep would go to wallet 0; %s", redirectAdvice)
+		}
+		if err := v.checkNoneBelow(ctx, theirs, watched, below, "in the earlier group "+address+", treasury", redirectAdvice); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 const redirectAdvice = "have its operators send each treasury's funds to a present address first, with 'quorate treasury retire --to'"
 
-func (v *vote) readPredecessorsSweeps(ctx context.Context) (sweeps, error) {
-	old, flags := v.Charter().Predecessor, v.clientFlags // they have the passphrase, which can't be copied
-	defer func(own treasuryFlags, key string) { flags.treasuryFlags, flags.key = own, key }(flags.treasuryFlags, flags.key)
-	flags.treasury = old.Address
-	if dir, _ := v.cmd.Flags().GetString(predecessorFlag); dir != "" {
-		flags.dir, flags.directory, flags.key = dir, "", ""
+// maySweep returns the addresses of the groups before c, except those that some charter shows to be salvaged. A charter names their
+// later wallets in the same list, and only a listed committee tells those apart. One of release 0.5.0 names only its predecessor.
+func maySweep(c *charter.Charter, listed []*charter.Committee) (addresses []string) {
+	charters, ruledOut := map[string]*charter.Charter{c.Address(): c}, map[string]bool{}
+	for _, members := range listed {
+		charters[members.Charter.Address()] = members.Charter
+		for _, later := range members.Wallets()[1:] {
+			ruledOut[later.Address()] = true
+		}
 	}
-	s, err := flags.connect(slices.Concat(asOperator, asReader))
+	for _, heir := range charters {
+		if heir.Predecessor.Salvage != "" {
+			ruledOut[heir.Predecessor.Address] = true
+		}
+	}
+	addresses = strings.Fields(c.Predecessor.Lineage())
+	for i := 0; i < len(addresses); i++ {
+		if old := charters[addresses[i]]; old != nil && old.IsSuccessor() && !slices.Contains(addresses, old.Predecessor.Address) {
+			addresses = append(addresses, old.Predecessor.Address)
+		}
+	}
+	return slices.DeleteFunc(addresses, func(address string) bool { return ruledOut[address] })
+}
+
+// groupFolders returns those that the voter has named, and then its own.
+func (v *vote) groupFolders() (folders []groupFolder, err error) {
+	named, _ := v.cmd.Flags().GetStringArray(predecessorFlag)
+	for _, dir := range named {
+		folders = append(folders, groupFolder{flags: treasuryFlags{dir: dir}})
+	}
+	folders = append(folders, groupFolder{flags: v.treasuryFlags, key: v.key})
+	for i := range folders {
+		path, err := folders[i].flags.directoryFile()
+		if err != nil {
+			return nil, err
+		}
+		if folders[i].listed, err = directory.Load(path); err != nil {
+			return nil, err
+		}
+	}
+	return folders, nil
+}
+
+// readSweepsOf tries each folder that lists a group, and returns the first failure if none will do.
+func (v *vote) readSweepsOf(ctx context.Context, address string, folders []groupFolder) (_ sweeps, failed error) {
+	for _, f := range folders {
+		if _, err := f.listed.Find(address); err != nil {
+			continue
+		}
+		f.flags.treasury = address
+		theirs, err := v.readSweepsIn(ctx, f)
+		if err == nil {
+			return theirs, nil
+		}
+		failed = cmp.Or(failed, err)
+	}
+	return sweeps{}, cmp.Or(failed, errors.New("no directory lists it, as a group or as a later wallet of one"))
+}
+
+func (v *vote) readSweepsIn(ctx context.Context, f groupFolder) (sweeps, error) {
+	flags := v.clientFlags // they have the passphrase, which can't be copied
+	defer func(own treasuryFlags, key string) { flags.treasuryFlags, flags.key = own, key }(flags.treasuryFlags, flags.key)
+	flags.treasuryFlags, flags.key = f.flags, f.key
+	s, err := flags.connect(asOperator)
 	if err != nil {
 		return sweeps{}, err
 	}
 	defer s.Close()
 	s.Client = s.Treasury(client.All)
+	group, err := ask(ctx, s, s.RulesInForce)
+	if err != nil {
+		return sweeps{}, err
+	}
 	theirs, err := readSweeps(ctx, s)
-	if all := max(old.Treasuries, 1); err == nil && theirs.treasuries < all {
+	if all := max(group.Treasuries, 1); err == nil && theirs.treasuries < all {
 		err = fmt.Errorf("the key in %s may read only %d of its %d treasuries", s.key, theirs.treasuries, all)
 	}
 	return theirs, err

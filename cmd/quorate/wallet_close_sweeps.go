@@ -58,7 +58,7 @@ func (v *vote) checkNoSweepBelow(ctx context.Context, below int) error {
 	if err := v.checkNoneBelow(ctx, own, own.watched, below, "the retired treasury", "retire it to a present address first"); err != nil {
 		return err
 	}
-	return v.checkPredecessor(ctx, below, own.watched)
+	return v.checkForebears(ctx, below, own.watched)
 }
 
 // checkNoneBelow is that for one group's sweeps. watched is the addresses of the voter's own.

@@ -164,6 +164,17 @@ func addPlacesIn(t *treasury.Treasury, number uint32, places map[bitcoin.Outpoin
 	return err
 }
 
+// creditedUnlisted returns how many deposits a plan counts, and doesn't list. Those are its first, from under plans 1 to 4.
+func creditedUnlisted(t *treasury.Treasury, places map[bitcoin.Outpoint][]string) uint64 {
+	count := t.Overview().Totals.Deposits
+	for _, in := range places {
+		if slices.Contains(in, "credited") {
+			count--
+		}
+	}
+	return count
+}
+
 // auditPlaces finds each deposit of the feed in exactly one of a signer's lists, and none of the group's own payments among the uncredited.
 func (w *world) auditPlaces(p *process) {
 	if len(w.closures.allowed) == 0 {
@@ -175,7 +186,7 @@ func (w *world) auditPlaces(p *process) {
 	}
 	must(err)
 	w.count("closures: places audited")
-	late := map[bitcoin.Outpoint]bool{}
+	late, unlisted := map[bitcoin.Outpoint]bool{}, creditedUnlisted(p.replica.Treasury(), places)
 	for _, d := range w.uncredited() {
 		late[d.Outpoint] = true
 	}
@@ -186,6 +197,8 @@ func (w *world) auditPlaces(p *process) {
 		switch {
 		case d.position <= w.group.Charter.Opening.Position:
 		case len(in) == 0 && late[d.Outpoint] && unrecorded && w.closures.unrecorded:
+		case len(in) == 0 && !late[d.Outpoint] && w.upgrades() && unlisted > 0:
+			unlisted--
 		case len(in) != 1 || late[d.Outpoint] != (in[0] == "uncredited"):
 			w.fail("places: %v has the deposit %s to %+v as %q; it came after its wallet's closing point: %v", p.node, d.Text(), d.at, in, late[d.Outpoint])
 		case late[d.Outpoint] && w.ledger.seen[d.TxID] && barred:
