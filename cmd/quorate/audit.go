@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/audit/live"
 	"quorate/internal/server/api/wire"
@@ -25,7 +24,8 @@ func init() {
 
 Every transaction must be the one payment of one request, or pay only the treasury. Every confirmed
 request must have its transaction, what was sent to another treasury must have arrived, and the money
-must add up. The exit code is 1 if not.
+must add up. Every unspent coin must be spendable, in flight, frozen, written off or uncredited, and neither
+the group nor its predecessor may have sent an uncredited one. The exit code is 1 if not.
 
 With --treasury NAME.all and an operator's key, it audits every treasury of the group.`,
 		Args: cobra.NoArgs,
@@ -101,7 +101,9 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Rep
 		}
 		return s.Treasury(treasury).Screened(ctx, after, wire.MaxPage)
 	}
-	sources.Wallet = func() *bitcoin.Wallet { return s.Committee().Wallet() }
+	sources.Committee, sources.Scope, sources.Patience = s.Committee, s.number, s.timeout
+	sources.Books = func(treasury uint32) live.Books { return s.Treasury(treasury) }
+	sources.Reach = func(ctx context.Context) error { return s.scanChain(ctx, nodes.own, alive) }
 	for _, t := range nodes.listed[1:] {
 		sources.Listed = append(sources.Listed, t.Charter)
 	}
@@ -131,28 +133,10 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Rep
 	defer finish()
 	report, err := live.Run(ctx, sources, export, func(read int64) { alive(); show(read) })
 	searched := nodes.listed[0].Committee()
-	if s.Charter().OnBitcoin() && (sources.Wallet().Number() > searched.Wallet().Number() || s.Committee().Open() > searched.Open()) {
+	if s.Charter().OnBitcoin() && (s.Committee().Wallet().Number() > searched.Wallet().Number() || s.Committee().Open() > searched.Open()) {
 		return live.Report{}, exitError{errors.New("the audit has no verdict, since the group began or closed a wallet meanwhile; run it again"), exitUnknown}
 	}
-	if err == nil && sources.Wallet().Number() > 0 {
-		var givenUp bitcoin.Amount
-		givenUp, err = s.givenUp(ctx)
-		report.Closed = max(givenUp-report.Abandoned, 0)
-	}
 	return report, err
-}
-
-// givenUp returns what the session's treasuries have written off, or were paid in closed wallets.
-func (s session) givenUp(ctx context.Context) (sum bitcoin.Amount, err error) {
-	if s.number != client.All {
-		b, err := ask(ctx, s, s.Balance)
-		return bitcoin.Amount(b.GivenUp), err
-	}
-	err = visitTreasuries(ctx, s, func(t wire.Treasury) error {
-		sum += bitcoin.Amount(t.GivenUp)
-		return nil
-	})
-	return sum, err
 }
 
 // audited returns the session's treasuries, each with the addresses that its funds were sent to. It notes in screening
@@ -176,6 +160,25 @@ func (s session) audited(ctx context.Context, screening map[uint32]bool) (map[ui
 	return all, nil
 }
 
+func printPlaces(r *live.Report) {
+	if r.Unplaced != "" {
+		fmt.Fprintf(stdout, "unchecked     whether the group accounts for each coin: %s\n", r.Unplaced)
+		return
+	}
+	fmt.Fprintf(stdout, "credited      %d satoshis of that, which are spendable or in flight\n", r.Credited)
+	if r.Closed > 0 {
+		fmt.Fprintf(stdout, "closed        %d satoshis of that, which are in no statement: %d written off, and %d not credited\n", r.Closed, r.WrittenOff, r.Uncredited)
+	}
+	for _, c := range r.Lost {
+		since := ""
+		if c.Spent {
+			since = ", and since spent"
+		}
+		fmt.Fprintf(stdout, "not credited  %d satoshis in %s, from %s to %s, at address %d of treasury %d in wallet %d%s\n",
+			c.Amount, c.Coin, c.Origin, c.Address, c.AddressIndex, c.Treasury, c.Wallet, since)
+	}
+}
+
 func printReconciliation(s session, r live.Report) error {
 	if s.json {
 		if err := printJSON(struct {
@@ -193,9 +196,7 @@ transactions  %d payments in %d, and %d internal, up to ledger position %d
 paid          %d satoshis, and %d in fees
 unspent       %d satoshis
 `, r.Requests, r.Confirmed, r.Open, r.Refused, r.Payments, r.Transactions-r.Internal-r.Sweeps-r.Returns, r.Internal, r.Position, r.Paid, r.Fees, r.Unspent)
-		if r.Closed > 0 {
-			fmt.Fprintf(stdout, "closed        %d satoshis of that, which were written off or paid to closed wallets, and are in no statement\n", r.Closed)
-		}
+		printPlaces(&r)
 		if r.Inherited > 0 {
 			fmt.Fprintf(stdout, "inherited     %d requests besides, which the predecessor's audit covers\n", r.Inherited)
 		}

@@ -10,7 +10,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
-	"quorate/internal/server/api/wire"
+	"quorate/internal/ops/audit/live"
 )
 
 // The ledger can't tell whether a deposit to a closed wallet came before the closing point. Only the group's records can.
@@ -23,86 +23,50 @@ const (
 	fateUnknown
 )
 
-// lateCoin is a deposit to a closed wallet, as the ledger has it.
-type lateCoin struct {
-	coin   string // TXID:INDEX
-	amount bitcoin.Amount
-}
-
 // fates has those of the deposits that a group has not credited.
 type fates struct {
-	of         map[string]fate
-	sums       map[uint32]bitcoin.Amount // of those, by treasury
-	unrecorded bool
-	applied    client.Balance // from before the lists were read
+	of      map[string]fate
+	applied client.Balance // from before the lists were read
 }
 
-// read takes what is set aside first, since each of those coins may move on to the other list. In a wallet that has closed, all will.
-func (f *fates) read(ctx context.Context, s session) (err error) {
-	f.applied, err = ask(ctx, s, s.Balance)
-	for _, list := range []func(context.Context, uint64, int) (client.Uncredited, error){s.SetAside, s.Uncredited} {
-		for page := (client.Uncredited{More: true}); page.More && err == nil; f.unrecorded = page.Unrecorded {
-			page, err = ask(ctx, s, func(ctx context.Context) (client.Uncredited, error) { return list(ctx, page.Next, wire.MaxPage) })
-			for _, p := range page.Payments {
-				if f.of[p.Coin] == 0 {
-					f.of[p.Coin], f.sums[p.Treasury] = fateUncredited, f.sums[p.Treasury]+bitcoin.Amount(p.UncreditedAmount)
-				}
-			}
-		}
-	}
-	return err
-}
-
-// addUnrecorded finds the payments that a treasury left uncredited before plan 8, among its deposits to closed wallets, oldest first.
-// They are the latest that none of its lists has. Earlier such coins are opening ones, or older than the list of deposits.
-func (f *fates) addUnrecorded(ctx context.Context, s session, treasury uint32, coins []lateCoin) error {
-	of := s.Treasury(treasury)
-	now, err := ask(ctx, s, func(ctx context.Context) (client.Uncredited, error) { return of.Uncredited(ctx, 0, 1) })
-	missing := bitcoin.Amount(now.Total) - f.sums[treasury]
-	if err != nil || missing <= 0 {
-		return err
-	}
-	unlisted := map[string]bool{}
-	for _, c := range coins {
-		unlisted[c.coin] = f.of[c.coin] == 0
-	}
-	for page := (client.Deposits{More: true}); page.More && err == nil; {
-		page, err = ask(ctx, s, func(ctx context.Context) (client.Deposits, error) { return of.Deposits(ctx, page.Next, wire.MaxPage) })
-		for _, d := range page.Deposits {
-			delete(unlisted, fmt.Sprint(d.TxID, ":", d.Index))
-		}
-	}
-	for page := (client.Screened{More: true}); page.More && err == nil; {
-		page, err = ask(ctx, s, func(ctx context.Context) (client.Screened, error) { return of.Screened(ctx, page.Next, wire.MaxPage) })
-		for _, d := range page.Screened {
-			delete(unlisted, d.Coin)
-		}
-	}
-	for _, c := range slices.Backward(coins) {
-		if unlisted[c.coin] && missing > 0 {
-			f.of[c.coin], missing = fateUncredited, missing-c.amount
-		}
-	}
-	return err
-}
-
-// askFates asks a group about its deposits to closed wallets.
+// askFates asks a group about its deposits to closed wallets. In a wallet that has closed, all that is set aside will be uncredited.
 func (ff *fateFinder) askFates(ctx context.Context) error {
 	s, err := ff.flags.connect(asReader)
 	if err != nil {
 		return err
 	}
 	defer s.Close()
-	if err := ff.fates.read(ctx, s); err != nil || !ff.fates.unrecorded {
+	if ff.fates.applied, err = ask(ctx, s, s.Balance); err != nil {
 		return err
 	}
-	coins, err := ff.closedCoins(ctx)
-	for _, treasury := range slices.Sorted(maps.Keys(coins)) {
-		if err == nil {
-			err = ff.fates.addUnrecorded(ctx, s, treasury, coins[treasury])
-		}
+	ctx, alive, stop := s.patient(ctx)
+	defer stop()
+	lists, err := live.ReadUncredited(ctx, s, alive)
+	for coin := range lists.Records {
+		ff.fates.of[coin] = fateUncredited
 	}
-	return err
+	if err != nil || !lists.Unrecorded {
+		return err
+	}
+	coins, err := ff.closedCoins(ctx, alive)
+	if err != nil {
+		return err
+	}
+	for _, treasury := range slices.Sorted(maps.Keys(coins)) {
+		missing, err := lists.Missing(ctx, s.Treasury(treasury), treasury)
+		if err != nil {
+			return err
+		}
+		found, err := lists.FindUnrecorded(ctx, s.Treasury(treasury), missing, coins[treasury], alive)
+		if err != nil {
+			return err
+		}
+		for _, c := range found {
+			ff.fates.of[c.Text()] = fateUncredited
+		}
+		alive()
+	}
+	return nil
 }
 
 // unseen reports whether the group had yet to apply an entry when its records were read. It credits no closed wallet in that.
@@ -126,7 +90,7 @@ type fateFinder struct {
 func (ff *fateFinder) find(ctx context.Context, e ledger.Entry, d ledger.Deposit, coin bitcoin.Coin) fate {
 	closed := d.Place().Wallet() < ff.members.Open()
 	if ff.fates == nil && closed {
-		ff.fates = &fates{of: map[string]fate{}, sums: map[uint32]bitcoin.Amount{}}
+		ff.fates = &fates{of: map[string]fate{}}
 		ff.err = ff.askFates(ctx)
 	}
 	switch {
@@ -140,13 +104,13 @@ func (ff *fateFinder) find(ctx context.Context, e ledger.Entry, d ledger.Deposit
 	return ff.fates.of[coin.Text()]
 }
 
-func (ff *fateFinder) closedCoins(ctx context.Context) (map[uint32][]lateCoin, error) {
-	coins := map[uint32][]lateCoin{}
+func (ff *fateFinder) closedCoins(ctx context.Context, alive func()) (map[uint32][]bitcoin.Coin, error) {
+	coins := map[uint32][]bitcoin.Coin{}
 	return coins, eachDeposit(ctx, ff.feed, numberingOf(ff.members.Charter), 0, func(e ledger.Entry, d ledger.Deposit) error {
-		if ff.flags.covers(d.Treasury) && d.Place().Wallet() < ff.members.Open() && !ff.fates.unseen(e) {
-			for _, c := range d.Coins {
-				coins[d.Treasury] = append(coins[d.Treasury], lateCoin{c.Text(), c.Amount})
-			}
+		alive()
+		closed := d.Place().Wallet() < ff.members.Open() && e.Position > ff.members.Charter.Opening.Position
+		if closed && ff.flags.covers(d.Treasury) && !ff.fates.unseen(e) {
+			coins[d.Treasury] = append(coins[d.Treasury], d.Coins...)
 		}
 		return nil
 	})

@@ -16,11 +16,16 @@ func EachDeposit(ctx context.Context, l Ledger, upTo uint64, each func(Deposit))
 
 // EachEntry is [EachDeposit] for whole entries.
 func EachEntry(ctx context.Context, l Ledger, upTo uint64, each func(Entry)) error {
-	if upTo == 0 {
+	return EachEntryAfter(ctx, l, 0, upTo, each)
+}
+
+// EachEntryAfter is [EachEntry] for those after a position.
+func EachEntryAfter(ctx context.Context, l Ledger, after, upTo uint64, each func(Entry)) error {
+	if upTo <= after {
 		return nil
 	}
 	reached := errors.New("reached")
-	err := l.Follow(ctx, Point{}, func(u Update) error {
+	err := l.Follow(ctx, Point{Position: after}, func(u Update) error {
 		for _, e := range u.Entries {
 			if each(e); e.Position == upTo {
 				return reached

@@ -79,6 +79,8 @@ const (
 	FrozenSpent    Kind = "frozen_spent"     // a deposit that is not released was spent, other than by its return
 	LostFunds      Kind = "lost_funds"       // an output to another treasury never reached it
 	ForgedDeposit  Kind = "forged_deposit"   // a treasury has counted an output that pays another script
+	MisplacedCoins Kind = "misplaced_coins"  // a treasury's figures or records are not its coins on the ledger
+	OwnUncredited  Kind = "own_uncredited"   // the group or its predecessor has paid a closed wallet
 	StatusWentBack Kind = "status_went_back" // see Watch
 	Unanswered     Kind = "unanswered"       // a group with a quorum gave no final answer
 )
@@ -167,6 +169,8 @@ type Audit struct {
 	// Repeat, if set, is called by Finish with the Row of each confirmed
 	// claim that only repeats an earlier confirmed claim.
 	Repeat func(row uint64)
+	// Coins, if set, is given the transactions that ReadGroup reads. There must then be only one group.
+	Coins *Coins
 
 	claims *spill // parted by id
 	dues   *spill // parted by txid

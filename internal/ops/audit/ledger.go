@@ -75,8 +75,7 @@ func (a *Audit) ReadGroup(
 	}
 	err := record.Transactions(ctx, script, since.Head(), now.Head(), func(t ledger.Transaction) error {
 		if t.Abandoned != nil {
-			reader.abandon(t.Abandoned, tallyOf)
-			return nil
+			return reader.abandon(t, tallyOf)
 		}
 		return reader.read(t, tallyOf(t.Treasury))
 	})
@@ -95,13 +94,29 @@ func (a *Audit) ReadGroup(
 }
 
 // abandon takes the inputs of a spend from closed wallets. The group had given those coins up, so it needs no request.
-func (a *auditor) abandon(inputs []ledger.Input, tallyOf func(uint32) *tally) {
-	for _, in := range inputs {
+func (a *auditor) abandon(t ledger.Transaction, tallyOf func(uint32) *tally) error {
+	for _, in := range t.Abandoned {
 		if out := tallyOf(in.Treasury); out.covered {
 			out.paid += in.Amount
 			a.report.Abandoned += in.Amount
 		}
 	}
+	if a.Coins == nil {
+		return nil
+	}
+	tx, err := parse(&t)
+	if err == nil {
+		a.Coins.addAbandoned(&t, tx)
+	}
+	return err
+}
+
+func parse(t *ledger.Transaction) (*bitcoin.Tx, error) {
+	tx, err := bitcoin.ParseTx(t.Raw)
+	if err != nil {
+		return nil, fmt.Errorf("transaction at position %d: %w", t.Position, err)
+	}
+	return tx, nil
 }
 
 // read takes a transaction whose first input is out's.
@@ -114,9 +129,9 @@ func (a *auditor) read(t ledger.Transaction, out *tally) error {
 	if !out.covered && !t.Mixed {
 		return nil
 	}
-	tx, err := bitcoin.ParseTx(t.Raw)
+	tx, err := parse(&t)
 	if err != nil {
-		return fmt.Errorf("transaction at position %d: %w", t.Position, err)
+		return err
 	}
 	if t.Mixed {
 		a.report.Fail(MixedCoins, "transaction %v spends the coins of several treasuries", tx.TxID)
@@ -126,6 +141,9 @@ func (a *auditor) read(t ledger.Transaction, out *tally) error {
 	}
 	change := out.Homes.Change(tx.Outputs)
 	out.paid, out.fees = out.paid+paidOut(tx, change), out.fees+t.Fee
+	if a.Coins != nil {
+		a.Coins.addSpend(&t, tx, change)
+	}
 	if out.Opening == 0 || t.Position > out.Opening {
 		a.spend(out.Account, tx, change, t.Fee)
 		if out.Seen != nil {

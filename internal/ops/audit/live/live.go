@@ -4,6 +4,8 @@
 // Package audit does the comparing. What is added here is a consistent cut through two records that
 // both keep growing. The ledger is read first, so the request behind each of its transactions is
 // sure to be in the list. A request that was confirmed after that reading is treated as still open.
+//
+// It also finds the place of every coin that the ledger has at the group's addresses: see places.go.
 package live
 
 import (
@@ -16,6 +18,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
@@ -33,8 +36,8 @@ import (
 // Sources are the two records of some of a group's treasuries.
 type Sources struct {
 	Charter *charter.Charter
-	// Wallet returns the group's present one, as of the last answer to any of these calls. If it is nil, that is the charter's.
-	Wallet func() *bitcoin.Wallet
+	// Committee returns the group's present one, as of the last answer to any of these calls. If it is nil, the group has only the charter's wallet.
+	Committee func() *charter.Committee
 	// List must cover every requester, or the others' payments will look like strays.
 	// It is called from several goroutines at once.
 	List func(ctx context.Context, treasury uint32, q client.Query) (client.Page, error)
@@ -52,6 +55,15 @@ type Sources struct {
 	// Treasuries returns those to audit, each with the addresses that the operators have sent its funds to.
 	// It must be a fresh read.
 	Treasuries func(context.Context) (map[uint32][]string, error)
+
+	// Books returns a treasury's. If it is nil, no coin's place is checked, and the rest of these fields are not needed.
+	Books func(treasury uint32) Books
+	// Scope is the one treasury that is audited, or [client.All].
+	Scope uint32
+	// Reach returns once Ledger has all that the group's answers so far can rest on.
+	Reach func(context.Context) error
+	// Patience is how long a group that is behind the ledger may go without catching up.
+	Patience time.Duration
 }
 
 // ErrPartial means that the list leaves out requests, as it does other requesters' for a requester's key.
@@ -63,12 +75,21 @@ type Report struct {
 	Treasuries int            `json:"treasuries"`
 	Position   uint64         `json:"ledger_position"`
 	Unspent    bitcoin.Amount `json:"unspent"`
-	Frozen     bitcoin.Amount `json:"frozen,omitzero"` // by the group's list, as of a little later
-	Closed     bitcoin.Amount `json:"closed,omitzero"` // the part of Unspent that the group has given up, by its word a little later
 	Confirmed  uint64         `json:"confirmed"`
 	Open       uint64         `json:"open"` // acknowledged, and not known to be paid by then
 	Refused    uint64         `json:"refused"`
 	Inherited  uint64         `json:"inherited,omitzero"` // a predecessor's requests, which are in no other figure
+
+	// Unspent = Credited + Frozen + Closed, and Closed = WrittenOff + Uncredited.
+	Coins      uint64         `json:"coins"`
+	Credited   bitcoin.Amount `json:"credited"` // spendable, or in flight
+	Frozen     bitcoin.Amount `json:"frozen,omitzero"`
+	Closed     bitcoin.Amount `json:"closed,omitzero"`
+	WrittenOff bitcoin.Amount `json:"written_off,omitzero"`
+	Uncredited bitcoin.Amount `json:"uncredited,omitzero"`  // or set aside
+	Lost       []LostCoin     `json:"lost_coins,omitempty"` // all of them, since no other list has them
+	// Unplaced says why the coins' places were not checked, if so.
+	Unplaced string `json:"unplaced,omitempty"`
 
 	Forged []client.Deposit `json:"forged_deposits,omitempty"` // all of them, since each is a credit to take back
 	// Unchecked has the error of each ledger node that could not say which deposit addresses are its groups'.
@@ -87,7 +108,17 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	r := &run{Sources: from, audit: audit.New(""), late: map[bitcoin.TxID]bool{}}
 	defer r.audit.Close()
 	var read int64
-	sent, err := r.readLedger(ctx, func() { read++; progress(read) }, func() { progress(read) })
+	alive := func() { progress(read) }
+	var places *placing
+	if from.Books != nil {
+		r.audit.Coins = audit.NewCoins("")
+		defer r.audit.Coins.Close()
+		var err error
+		if places, err = r.beginPlacing(ctx, r.audit.Coins, alive); err != nil {
+			return Report{}, err
+		}
+	}
+	sent, err := r.readLedger(ctx, func() { read++; progress(read) }, alive)
 	if err != nil {
 		return Report{}, err
 	}
@@ -113,18 +144,29 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	if r.gaps && !r.SeesAll && r.report.Violations[audit.StrayPayment] > 0 {
 		return Report{}, ErrPartial
 	}
-	if err := r.checkLookalikes(ctx, func() { progress(read) }); err != nil {
+	if err := r.checkLookalikes(ctx, alive); err != nil {
 		return Report{}, err
 	}
 	sent.expectStrays(ctx, string(from.Charter.Wallet().Script()))
-	err = sent.check(ctx, from.Charter.Network, &r.report, func() { progress(read) })
-	return r.report, err
+	if err := sent.check(ctx, from.Charter.Network, &r.report, alive); err != nil || places == nil {
+		return r.report, err
+	}
+	switch err := places.check(ctx); {
+	case isUnknownCall(err):
+		r.report.Unplaced = "the signers' release has no statements; upgrade them"
+	case err != nil && !r.report.Passed(): // the verdict stands
+		r.report.Unplaced = err.Error()
+	case err != nil:
+		return Report{}, err
+	}
+	return r.report, nil
 }
 
 type run struct {
 	Sources
 	audit      *audit.Audit
 	report     Report
+	books      audit.Balances
 	successors map[uint32][][]byte // of each treasury that is audited
 	gaps       bool                // some list skips a number
 	// late holds the transactions that confirmed during the run, up to the position lateUpTo.
@@ -147,9 +189,10 @@ func (r *run) readLedger(ctx context.Context, each, alive func()) (*arrivals, er
 		return nil, err
 	}
 	present := r.Charter.Wallet()
-	if r.Wallet != nil { // likewise
-		present = r.Wallet()
+	if r.Committee != nil { // likewise
+		present = r.Committee().Wallet()
 	}
+	r.books = books
 	r.report.Treasuries, r.report.Position, r.lateUpTo = len(r.successors), books.Head(), books.Head()
 	sent := newArrivals(r.Ledger, r.Others)
 	for treasury := range r.successors {
