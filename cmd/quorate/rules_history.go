@@ -22,7 +22,7 @@ The group's own changes, such as new treasuries and pauses of all, are at --trea
 	}
 	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) (err error) {
 		var before *charter.Policy // nil until it is known
-		seats := members.NewHistory(s.Committee())
+		var seats members.History
 		page := client.RulesHistory{More: true}
 		for page.More {
 			page, err = ask(ctx, s, func(ctx context.Context) (client.RulesHistory, error) { return s.RulesHistory(ctx, page.Next, 0) })
@@ -30,7 +30,7 @@ The group's own changes, such as new treasuries and pauses of all, are at --trea
 				if page.Changes[i].Version == 1 && s.Number() == 0 {
 					before = &s.Charter().Policy
 				}
-				before, err = printAmendment(s, page.Changes[i], before, seats)
+				before, err = printAmendment(s, page.Changes[i], before, &seats)
 			}
 			if err != nil {
 				return err
@@ -52,7 +52,7 @@ func printAmendment(s session, m client.Amendment, before *charter.Policy, seats
 	if err != nil {
 		return nil, err
 	}
-	committee := seats.Next(told.Change, m.Voided)
+	committee := seats.Next(s.Committee(), told.Change, m.Voided)
 	if m.FirstPolicy != nil {
 		if before, err = review.DecodePolicy(s.Charter().Network, *m.FirstPolicy); err != nil {
 			return nil, err

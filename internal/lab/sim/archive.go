@@ -35,7 +35,8 @@ func (w *world) found(disk store.Disk, coins treasury.Coins) error {
 	if w.numbersHigh() {
 		return group.Found(disk, func(state store.KV) error {
 			must(treasury.Found(state, w.group.Charter, coins, nil))
-			return treasury.Skip(state, w.group.Charter, highNumbers)
+			must(treasury.Skip(state, w.group.Charter, highNumbers))
+			return treasury.Age(state, w.group.Charter, 1, 0) // a restore shows the last request
 		})
 	}
 	if !w.aged() {

@@ -202,7 +202,7 @@ func (w *world) checkRefusals() {
 		if r.refusal == request.CodeInsufficientFunds {
 			shortages = append(shortages, shortage{r.chosen, r.number})
 		}
-		if r.refusal == request.CodeVolumeLimit && !w.upgrades() {
+		if r.refusal == request.CodeVolumeLimit && w.group.Charter.PlanVersion >= 7 { // earlier plans refuse for a full window too
 			w.checkBeyondLimit(r)
 		}
 	}

@@ -45,9 +45,9 @@ func TestEachVoteIsDescribedUnderItsOwnCommittee(t *testing.T) {
 	}
 	require.Contains(t, history[len(history)-1].says, "begin wallet 2")
 
-	seats := members.NewHistory(g.Committee)
+	var seats members.History
 	for _, e := range history {
-		c := seats.Next(e.change, e.voided)
+		c := seats.Next(g.Committee, e.change, e.voided)
 		if e.voided {
 			require.Equal(t, "begin a new wallet", describe(c, cardless))
 		} else if e.change.Replaces != nil {
