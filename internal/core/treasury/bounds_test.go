@@ -1,6 +1,7 @@
 package treasury_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
@@ -23,8 +25,8 @@ var hoard = flag.Int("hoard", 100_000, "how many of each kind of thing TestNothi
 
 // A kindOfThing is something that a group stores.
 type kindOfThing struct {
-	policy    func(*charter.Charter) // or nil
-	onBitcoin bool
+	// found returns the group, if it needs more than some coins.
+	found func(t *testing.T) *treasurytest.World
 	// add stores the things with these ids, which are 1,000 at most.
 	add func(w *treasurytest.World, ids []string)
 	// count returns how many there are.
@@ -76,17 +78,42 @@ func voteThrough(w *treasurytest.World, change charter.Change) {
 func confirmed(w *treasurytest.World) uint64 { return w.Overview().Totals.Confirmed }
 func refused(w *treasurytest.World) uint64   { return w.Overview().Totals.Refused }
 
+func groupWith(edits ...func(*charter.Charter)) func(*testing.T) *treasurytest.World {
+	return func(*testing.T) *treasurytest.World {
+		return treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e6), append(edits, latestPlan)...)
+	}
+}
+
 var kindsOfThing = map[string]kindOfThing{
 	"deposits": {
 		add:   func(w *treasurytest.World, ids []string) { depositEach(w, ids, 1e6) },
 		count: func(w *treasurytest.World) uint64 { return w.Overview().Totals.Deposits },
 	},
-	"payments":            {add: payEach, count: confirmed},
-	"payments on Bitcoin": {onBitcoin: true, add: payEach, count: confirmed},
-	"payments under limits": {
-		policy: func(c *charter.Charter) {
-			c.Policy.VolumeLimit, c.Policy.VolumeWindow, c.Policy.Requesters[0].Limits.VolumeLimit = 1e14, time.Second, 1e14
+	"payments": {add: payEach, count: confirmed},
+	"payments on Bitcoin": {
+		found: func(*testing.T) *treasurytest.World {
+			return treasurytest.OnBitcoin(memstore.New().State, treasurytest.Coins(0, 0))
 		},
+		add: payEach, count: confirmed,
+	},
+	"uncredited payments": {
+		found: func(t *testing.T) *treasurytest.World {
+			c := newCloser(t, treasury.Version, 1)
+			c.close(0)
+			return c.World
+		},
+		add: func(w *treasurytest.World, ids []string) {
+			for _, id := range ids {
+				w.Deliver(ledger.Deposit{Coins: []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{TxID: sha256.Sum256([]byte(id))}, Amount: 1e6}}})
+			}
+			w.Step()
+		},
+		count: func(w *treasurytest.World) uint64 { return w.Overview().Closed.Uncredited.Coins },
+	},
+	"payments under limits": {
+		found: groupWith(func(c *charter.Charter) {
+			c.Policy.VolumeLimit, c.Policy.VolumeWindow, c.Policy.Requesters[0].Limits.VolumeLimit = 1e14, time.Second, 1e14
+		}),
 		add: payEach, count: confirmed,
 	},
 	"refusals": {add: func(w *treasurytest.World, ids []string) { askForEach(w, ids, 1e12) }, count: refused},
@@ -97,7 +124,7 @@ var kindsOfThing = map[string]kindOfThing{
 		count: refused,
 	},
 	"rejections": {
-		policy: reviewing(0),
+		found: groupWith(reviewing(0)),
 		add: func(w *treasurytest.World, ids []string) {
 			askForEach(w, ids, 20_000)
 			sendEach(w, "ann", ids, func(id string) request.Withdrawal { return rejection(id, 20_000, "no") })
@@ -105,10 +132,10 @@ var kindsOfThing = map[string]kindOfThing{
 		count: refused,
 	},
 	"held requests": {
-		policy: func(c *charter.Charter) {
+		found: groupWith(func(c *charter.Charter) {
 			reviewing(0)(c)
 			c.Policy.VolumeWindow, c.Policy.Requesters[0].Limits.VolumeLimit = 24*time.Hour, 30_000
-		},
+		}),
 		add: func(w *treasurytest.World, ids []string) {
 			askForEach(w, ids, 20_000)
 			for _, approver := range []string{"ann", "bob"} {
@@ -118,12 +145,12 @@ var kindsOfThing = map[string]kindOfThing{
 		count: func(w *treasurytest.World) uint64 { return w.Overview().Held + confirmed(w) },
 	},
 	"frozen deposits": {
-		policy: screensDeposits,
-		add:    func(w *treasurytest.World, ids []string) { depositEach(w, ids, 1e6) },
-		count:  func(w *treasurytest.World) uint64 { return w.Overview().Frozen },
+		found: groupWith(screensDeposits),
+		add:   func(w *treasurytest.World, ids []string) { depositEach(w, ids, 1e6) },
+		count: func(w *treasurytest.World) uint64 { return w.Overview().Frozen },
 	},
 	"released deposits": {
-		policy: screensDeposits,
+		found: groupWith(screensDeposits),
 		add: func(w *treasurytest.World, ids []string) {
 			var items []request.Withdrawal
 			for _, c := range depositEach(w, ids, 1e6) {
@@ -135,7 +162,7 @@ var kindsOfThing = map[string]kindOfThing{
 		count: func(w *treasurytest.World) uint64 { return w.Overview().Totals.Deposits },
 	},
 	"returned deposits": {
-		policy: screensDeposits,
+		found: groupWith(screensDeposits),
 		add: func(w *treasurytest.World, ids []string) {
 			coins := depositEach(w, ids, 1e6)
 			w.Settle(100)
@@ -164,7 +191,7 @@ var kindsOfThing = map[string]kindOfThing{
 		count: func(w *treasurytest.World) uint64 { return w.GroupRules().Version },
 	},
 	"treasuries that have screened, and paid": {
-		policy: screensDeposits,
+		found: groupWith(screensDeposits),
 		add: func(w *treasurytest.World, ids []string) {
 			first := w.Treasuries()
 			w.Create(len(ids), w.Policy())
@@ -215,8 +242,13 @@ func TestNothingGrowsWithoutABound(t *testing.T) {
 	const epochPages, idlePages, memory = 20_000, 50, 160 << 20
 	for name, kind := range kindsOfThing {
 		t.Run(name, func(t *testing.T) {
-			disk := &meter{KV: memstore.New().State}
-			w := kind.found(disk)
+			if kind.found == nil {
+				kind.found = groupWith()
+			}
+			w := kind.found(t)
+			disk := &meter{KV: w.KV}
+			w.KV, w.ConfirmAfter = disk, 10
+			restart(w)
 			most := 0
 			w.Applier = func(epoch uint64, in []treasury.Input) (treasury.Outcome, error) {
 				disk.pages = 0
@@ -254,17 +286,4 @@ func TestNothingGrowsWithoutABound(t *testing.T) {
 			require.Less(t, idle, idlePages)
 		})
 	}
-}
-
-func (k kindOfThing) found(kv store.KV) (w *treasurytest.World) {
-	switch {
-	case k.onBitcoin:
-		w = treasurytest.OnBitcoin(kv, treasurytest.Coins(0, 0))
-	case k.policy != nil:
-		w = treasurytest.New(kv, treasurytest.Coins(1, 1e6), latestPlan, k.policy)
-	default:
-		w = treasurytest.New(kv, treasurytest.Coins(1, 1e6), latestPlan)
-	}
-	w.ConfirmAfter = 10
-	return w
 }
