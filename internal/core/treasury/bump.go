@@ -17,14 +17,6 @@ import (
 // Besides the limits of every child, it is held to the request's bound on fees. So a stolen key that may pay only
 // listed addresses still can't give the miners much more than it could by withdrawals.
 
-const (
-	// paidRateComesFirst: a bump whose rate is paid succeeds whatever else holds, and its copies count once.
-	paidRateComesFirst rule = 8
-
-	// bumpsRaiseNoBid: a requester's children neither take the group's places in a cluster, nor raise what its last child costs.
-	bumpsRaiseNoBid rule = 8
-)
-
 // maxBumps is how many children a treasury's bumps may try for in one epoch. Each searches its coins.
 const maxBumps = 64
 

@@ -21,10 +21,6 @@ const (
 	overtakenSize                   = 16 // a hash and a sum
 )
 
-// openRowsKeepOrder: whatever leaves a request open, later ones of its batch don't get it refused. Earlier plans see to that
-// only while the ledger can't be checked.
-const openRowsKeepOrder rule = 8
-
 const overtakenMessage = "later withdrawals of its batch took the %s while it was left open; " +
 	"nothing is recorded, so send the same id again %s, or cancel it"
 

@@ -8,9 +8,6 @@ import (
 	"quorate/internal/core/treasury/rules"
 )
 
-// wholePasses: a review of a held line ends before the next begins, and delays only the requesters whose claims it may change.
-const wholePasses rule = 8
-
 // A held line is reviewed in passes, and a long one takes many epochs. Under [wholePasses]:
 //
 //  1. A pass is never begun again. Whatever asks for a review meanwhile gets one more pass after it.

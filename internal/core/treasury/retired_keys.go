@@ -11,14 +11,6 @@ import (
 // A policy may list a member's identity as an approver's key or a requester's. No change of seats can edit every policy,
 // so the plan takes such a key for one that the policy has dropped, and hands it on to no successor.
 
-const (
-	// retiredKeysVoid: an identity that has lost its seat has no role in any policy.
-	retiredKeysVoid rule = 8
-
-	// rotationsExpose: every change of a seat's identity counts its wallet keys as exposed, whatever the newcomer's name.
-	rotationsExpose rule = 8
-)
-
 func (g *agreement) isVoid(key ed25519.PublicKey) bool {
 	return g.has(retiredKeysVoid) && g.committee.Retired(key)
 }

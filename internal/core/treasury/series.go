@@ -5,9 +5,6 @@ import (
 	"quorate/internal/core/treasury/paged"
 )
 
-// denseKeys: screened deposits and changes of rules have neighbouring keys, so that the checkpoint's manifest stays small.
-const denseKeys rule = 8
-
 // The parts of [spaceBooks] that have dense keys, in place of the parts with like names that earlier plans wrote.
 const (
 	partDenseHistory uint16 = 0x800 + iota

@@ -9,9 +9,6 @@ package treasury
 // Signers save at times of their own, so one saves an account under the plan that woke it, and another under a later one.
 // A save must therefore go by the plan of the account's last wake, and never by the one that is running.
 
-// staleEndsGo: a wake removes the pages that emptied lines left behind before plan 7.
-const staleEndsGo rule = 8
-
 // firstLongNumber is the first request number that takes five bytes. Only ends with such numbers need a page.
 const firstLongNumber = 1 << 28
 

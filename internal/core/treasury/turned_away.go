@@ -14,9 +14,6 @@ import (
 // the last few of those in one page, so that health can ask admission whether they would still be turned away. Nothing
 // that the plan decides depends on that page.
 
-// turnedAwayKept: the page has every such request, and not only those that were short of volume.
-const turnedAwayKept rule = 8
-
 const partTurnedAway uint16 = 0x230
 
 // A stray is a request that was turned away.
