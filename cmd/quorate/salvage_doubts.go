@@ -10,7 +10,7 @@ import (
 // A vote leaves no trace on the ledger. Where no original data folder shows a group's last ones, the operators must say
 // what they were: a salvage never takes the lack of a record for the lack of a vote.
 
-const lastWalletFlag, screenedFlag = "last-wallet", "screened"
+const lastWalletFlag, closedWalletsFlag, screenedFlag = "last-wallet", "closed-wallets", "screened"
 
 const adviceOnEras = "put the latest charter.eras beside the charter, from any operator, requester or backup"
 
@@ -25,7 +25,16 @@ func (f *stoppedSigner) checkCounts(fromOriginals bool) error {
 		return fmt.Errorf("--%s is %d, and the chain of eras ends at wallet %d; %s", lastWalletFlag, f.lastWallet, known, adviceOnEras)
 	case f.lastWallet >= 0 && f.lastWallet < known:
 		return usageError("--%s is %d, but the chain of eras proves that the group began wallet %d", lastWalletFlag, f.lastWallet, known)
-	case fromOriginals || !members.Charter.OnBitcoin():
+	case f.closedWallets > members.Open():
+		return fmt.Errorf("--%s is %d, and the chain of eras has closed only %d; %s", closedWalletsFlag, f.closedWallets, members.Open(), adviceOnEras)
+	case f.closedWallets >= 0 && f.closedWallets < members.Open():
+		return usageError("--%s is %d, but the chain of eras proves that the group closed %d", closedWalletsFlag, f.closedWallets, members.Open())
+	case fromOriginals:
+		return nil
+	case f.closedWallets < 0 && members.Open() < known: // or a late payment that was repaid would be listed to credit
+		return usageError("without original data folders, nothing proves that wallet %d was still open; "+
+			"ask every operator how many wallets 'quorate wallet close' has closed, and give that number as --%s", members.Open(), closedWalletsFlag)
+	case !members.Charter.OnBitcoin():
 		return nil
 	}
 	for _, key := range f.secrets.Older {
@@ -48,11 +57,11 @@ func (f *stoppedSigner) checkCounts(fromOriginals bool) error {
 // settleScreening completes what the folder and the charters show with the operator's word. A salvage in doubt needs that,
 // or it could list frozen deposits as ones to credit, and let the successor spend them.
 func (f *stoppedSigner) settleScreening(s *salvage.Screening, kind charter.Salvage) error {
-	switch {
-	case f.screened == "yes" && (kind == charter.InDoubt || !s.Any()):
+	switch inDoubt := kind == charter.InDoubt || f.withoutData; {
+	case f.screened == "yes" && (inDoubt || !s.Any()):
 		s.ScreenAll()
-	case f.screened == "" && kind == charter.InDoubt && !s.Any():
-		return usageError("this salvage is in doubt, so it may have missed a vote for screen_deposits; "+
+	case f.screened == "" && inDoubt && !s.Any():
+		return usageError("no data folder here is sure to show every vote for screen_deposits; "+
 			"ask every operator whether any treasury had that setting at the end, and give --%s yes or --%[1]s no", screenedFlag)
 	}
 	return nil

@@ -32,6 +32,7 @@ type moveFlags struct {
 
 	screening salvage.Screening
 	original  bool // the data folder
+	sawClose  bool // it has the vote by which the group closed, and handed over to this successor
 }
 
 func moveFundsCommand() *cobra.Command {
@@ -88,7 +89,8 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err != nil {
 		return err
 	}
-	if successor.Predecessor.Salvage == charter.FromFolders && f.original && checks.HasOriginalOf(f.secrets) {
+	checked := successor.Predecessor.Salvage == charter.FromFolders && checks.HasOriginalOf(f.secrets)
+	if f.original && (checked || f.sawClose) {
 		f.screening.TrustFolder()
 	}
 	if err := f.settleScreening(&f.screening, successor.Predecessor.Salvage); err != nil {
@@ -299,6 +301,7 @@ func (f *moveFlags) checkFolder(successor *charter.Charter) error {
 			return errors.New("the successor takes this group for closed, and would ask for no checks; an earlier release wrote its handover, so salvage again")
 		}
 		f.original = disk.Original
+		f.sawClose = disk.Closed() && successor.Predecessor.Salvage == "" && successor.Predecessor.Address == disk.Charter().Address()
 		f.screening, err = salvage.ReadScreening(disk, successor)
 		return err
 	})

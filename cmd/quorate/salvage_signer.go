@@ -33,14 +33,15 @@ type stoppedSigner struct {
 	lock                       keys.Lock
 	// withoutData lets an operator who has no folder take part. It is off because its check then vouches for no
 	// id that the ledger has not paid. Turn it on only if the folder is lost. See journal/salvage.md.
-	withoutData bool
-	inherited   string
-	treasuries  uint32 // or 0 if the operator has not said
-	addresses   []string
-	wait        time.Duration
-	stuck       bool
-	lastWallet  int    // or negative if the operator has not said
-	screened    string // "yes", "no", or empty
+	withoutData   bool
+	inherited     string
+	treasuries    uint32 // or 0 if the operator has not said
+	addresses     []string
+	wait          time.Duration
+	stuck         bool
+	lastWallet    int    // or negative if the operator has not said
+	closedWallets int    // likewise
+	screened      string // "yes", "no", or empty
 
 	config  *config.Config
 	seat    config.Seat
@@ -60,6 +61,7 @@ func (f *stoppedSigner) bind(cmd *cobra.Command) {
 	flags.Uint32Var(&f.treasuries, "treasuries", 0, "the `count` of treasuries that the group has ever had, if the data folder may have missed some")
 	flags.StringSliceVar(&f.addresses, "addresses", nil, "the `counts` of deposit addresses that the data folder may have missed: 500 for treasury 0, 3/500 or all/500")
 	flags.IntVar(&f.lastWallet, lastWalletFlag, -1, "the `number` of the last wallet that the group began, if the data folder may have missed one; the first is 0")
+	flags.IntVar(&f.closedWallets, closedWalletsFlag, -1, "the `count` of wallets that the group closed, if the data folder may have missed that")
 	flags.StringVar(&f.screened, screenedFlag, "", "`yes` or no: whether any treasury had screen_deposits at the end, if the data folder may have missed that")
 	flags.DurationVar(&f.wait, "wait", 10*time.Second, "how long the simulated ledger may take to watch all of the group's addresses")
 	flags.BoolVar(&f.stuck, "stuck", false, "on Bitcoin, go on beside unconfirmed transactions that blocks pass over; one that is mined after all is a late payment")

@@ -290,7 +290,10 @@ func TestASalvageWithoutDataStopsAtAnySignOfALaterWallet(t *testing.T) {
 
 	w.must(os.Rename(aside, eras))
 	w.refuses("proves that the group began wallet 1", append(salvage, "--last-wallet", "0")...)
-	w.run(append(byRekeyed, "--last-wallet", "1")...)
+	salvage = append(byRekeyed, "--last-wallet", "1")
+	w.refuses("give that number as --closed-wallets", salvage...)
+	w.refuses("has closed only 0", append(salvage, "--closed-wallets", "1")...)
+	w.run(append(salvage, "--closed-wallets", "0")...)
 	deposits, err := os.ReadFile(filepath.Join(w.Dir, "handover.deposits.csv"))
 	w.must(err)
 	require.Contains(t, string(deposits), fmt.Sprint("\n0,3,", coin, ","))
