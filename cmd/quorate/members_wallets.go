@@ -16,6 +16,8 @@ type walletReport struct {
 	Holders int           `json:"holders"`
 	Exposed int           `json:"exposed"`
 	Funds   *wire.Holding `json:"funds"` // nil if too few signers have said
+
+	told bool // some signer has given a figure, as it does only to an operator
 }
 
 func walletsOf(c *client.Committee, reports []healthReport) (wallets []walletReport) {
@@ -28,6 +30,7 @@ func walletsOf(c *client.Committee, reports []healthReport) (wallets []walletRep
 			if n >= len(r.Wallets) {
 				return nil
 			}
+			report.told = true
 			return &r.Wallets[n]
 		})
 		wallets = append(wallets, report)
@@ -83,7 +86,7 @@ func printWallets(c *client.Committee, wallets []walletReport) {
 		}
 		if w.Funds != nil {
 			line += fmt.Sprintf("; %d satoshis in %d coins", w.Funds.Amount, w.Funds.Coins)
-		} else {
+		} else if w.told {
 			line += "; too few signers agree on what lies there"
 		}
 		fmt.Fprintln(stdout, line)
