@@ -59,6 +59,8 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Rounds that only many treasuries paid](pledges.md)
 - [Tills and trays: coins for 10,000 treasuries](tills-and-trays.md)
 - [Votes in a group of many treasuries](treasuries-in-votes.md)
+- [Dense keys, and how plan 7's pages get them](dense-keys.md)
+- [A million of each thing](bounds.md)
 
 ### Backups and room
 
@@ -88,6 +90,8 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Speeding up one payment](bumping-one-payment.md)
 - [Screening deposits](screening-deposits.md)
 - [Webhooks take turns](webhooks-take-turns.md)
+- [Auditing coins while they move](auditing-coins-while-they-move.md)
+- [Whatever the signers accept, every client can read](largest-answers.md)
 
 ### Bitcoin
 
@@ -160,6 +164,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Every signature names the charter](every-signature-names-the-charter.md)
 - [Requests behind held ones](requests-behind-held-ones.md)
 - [Three small rules of plan 7](three-small-rules-of-plan-7.md)
+- [Where a wallet's closing point lies](one-closing-point.md)
 
 ### Reads and receipts
 
@@ -251,6 +256,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [A salvaged group is ended by the ledger](a-salvage-needs-a-move.md)
 - [Only a tag assigns a payment](only-a-tag-assigns.md)
 - [A vote can add an id that a salvage lacked](adopted-ids.md)
+- [What a transaction is, and whose money it brings](what-a-transaction-is.md)
 
 ### Upgrades and releases
 
@@ -266,6 +272,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Two wrong answers of the cut, and an attempt at each](two-attempts-at-the-cut.md)
 - [Freezing plan 6](freezing-plan-6.md)
 - [The cut asks whether the group was ever restored](the-cut-asks-about-restores.md)
+- [Freezing plan 7](freezing-plan-7.md)
 
 ### The ledger
 

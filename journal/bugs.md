@@ -10,6 +10,9 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A paused treasury slowed its key's other treasuries](paused-line-slowed-batches.md)
 - [A neighbour's deposits still delay confirmations](deposits-before-confirmations.md)
 - [Late deposits waited a day each](late-deposits-waited-a-day.md)
+- [Screened deposits stopped the whole group](scattered-keys.md)
+- [One requester's held backlog starved the others](endless-reviews.md)
+- [Treasuries with many requesters outgrew the memory target](caches-in-bytes.md)
 
 ## Backups and room
 
@@ -36,6 +39,15 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A moved key lost the marks of its left backups](one-kind-of-mark.md)
 - [One liar held up the restore of a whole group](unproved-objections.md)
 - [Three more old backups that passed for current](which-store-is-current.md)
+- [The text of a KMS's error locked the only key](an-error-page-locked-a-key.md)
+- [A mempool that was still loading passed for whole](a-loading-mempool-passed-for-whole.md)
+- [Failed calls about fees dropped the floor to 1](a-failed-call-dropped-the-floor.md)
+- [A proxy's page passed for the bucket's answer](a-proxy-answered-for-the-bucket.md)
+- [A backup that had lost its state passed for current](a-backup-without-its-state-passed-for-current.md)
+- [`backup verify` read a retired identity's backup](verify-read-a-retired-backup.md)
+- [`quorate address` believed a stale file, or one signer](address-believed-a-file.md)
+- [A signer showed a forged balance while it searched](a-forged-balance-was-shown.md)
+- [A rehearsal halted the live group](rehearse-with-new-keys.md)
 
 ## Books, control and the gateway
 
@@ -61,6 +73,18 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A gateway's reads used up its files](a-gateways-reads-and-its-files.md)
 - [The audit passed a payment that never reached a deposit address](audit-of-deposit-addresses.md)
 - [An answer lacked its times in silence](undated-answers.md)
+- [The audit copied the group's own figure](the-audit-copied-the-groups-figure.md)
+- [One long rejection stopped every later event](long-rejection-stopped-events.md)
+- [The Python client couldn't read a charter that screens](python-lacked-screen-deposits.md)
+- [Both clients took a field from one signer](one-signers-field.md)
+- [A treasury that had run dry passed health](dry-treasury-passed-health.md)
+- [The manual had a back end both refund a withdrawal and pay it](refunded-and-paid.md)
+- [The example back end couldn't reconcile after a return](example-after-a-return.md)
+- [The Python client gave every busy treasury a lane](python-lanes-without-limit.md)
+- [Two of three kinds of webhook failed unseen, came late, or never came](silent-webhooks.md)
+- [The list of treasuries hung beside screened deposits](list-hung-beside-screened-deposits.md)
+- [Webhooks about unconfirmed deposits stopped with many treasuries](poll-outlasted-its-time.md)
+- [Three alerts missed an outage, or invented one](alerts-that-missed.md)
 
 ## Bitcoin
 
@@ -88,6 +112,8 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [`ledger deposits` listed change](change-beyond-the-given-addresses.md)
 - [Chains that a reorganisation joined got no child](children-after-a-reorganisation.md)
 - [Large transactions in the mempool kept signers from their nodes](large-transactions-in-the-mempool.md)
+- [A bump that made a child was told that it made none](a-bump-that-made-a-child.md)
+- [Small bumps made the group's own child 120 times dearer](small-bumps-and-the-last-bid.md)
 
 ## Ordering
 
@@ -143,6 +169,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Two more faults of requests that are held for fees](held-for-fees-twice-more.md)
 - [An estimate turned down rows that were then paid](estimates-that-turned-rows-down.md)
 - [An id was refused for the funds that its own batch had taken](refused-for-what-overtook-it.md)
+- [A copy of a row was refused for what a later row took](a-copy-of-a-row-was-refused.md)
 
 ## The volume limit and clocks
 
@@ -189,6 +216,15 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A resume after a close cancelled requests that lacked only time](resume-cancelled-what-needed-time.md)
 - [Held requests were looked at only as an epoch began](held-requests-between-reviews.md)
 - [A stricter policy can release a request that it didn't count](a-stricter-policy-releases-a-request.md)
+- [A closing gave up deposits that the nodes knew of](a-closing-gave-up-known-deposits.md)
+- [The group paid its own closed wallet](the-group-paid-its-closed-wallet.md)
+- [A payment to a closed wallet left only a sum](a-late-payment-had-no-record.md)
+- [A return that nobody could sign kept a wallet open](a-return-kept-a-wallet-open.md)
+- [A write-off misjudged held requests](a-write-off-misjudged-held-requests.md)
+- [A retired identity still approved payments](a-retired-identity-in-a-policy.md)
+- [A newcomer under the leaver's name hid an exposed key](a-namesake-hid-an-exposed-key.md)
+- [An approver's card made her a requester](an-approvers-card.md)
+- [Voters were shown another wallet than the one that they voted for](a-vote-shown-under-another-committee.md)
 
 ## Reads and receipts
 
@@ -327,6 +363,8 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Two requesters paid two copies of a file at once](two-copies-at-once.md)
 - [A row that was refused during its run had no time](a-refused-row-lost-its-time.md)
 - [A recorded row took the outcome of another request with its id](anothers-row-under-an-own-id.md)
+- [A vote to resume read the treasuries one after another](a-resume-read-treasuries-in-turn.md)
+- [Three small wrong answers, and two false steps in the manual](small-wrong-answers-and-false-steps.md)
 
 ## Storage and recovery
 
@@ -468,6 +506,14 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Stolen keys can keep a successor paused](stolen-keys-hold-up-a-resume.md)
 - [Three checks could share only a liar with the deciding five](five-original-folders.md)
 - [What a stricter salvage stranded](what-a-stricter-salvage-stranded.md)
+- [A returned or recovered coin passed for a predecessor's sweep](return-passed-for-a-sweep.md)
+- [A salvage had the back end credit a deposit that was sent back](salvage-credited-a-returned-deposit.md)
+- [Sweeps went unchecked into another group's closed wallet](sweeps-into-other-groups-closed-wallets.md)
+- [A salvage without folders missed a later wallet](salvage-missed-a-later-wallet.md)
+- [A successor of release 0.5.0 could run beside its predecessor](old-successor-beside-its-predecessor.md)
+- [`fleet place` and `charter create` guessed](two-commands-guessed.md)
+- [A late payment in a retired treasury kept the successor paused for good](late-payment-of-a-retired-treasury.md)
+- [A succession dropped who rejected a request, and why](rejections-lost-in-a-succession.md)
 
 ## Upgrades and releases
 
@@ -491,6 +537,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A halt in an upgrade outlasted its remedy](halt-outlasted-its-remedy.md)
 - [Some reads hung in a half-upgraded group of 6-of-7](reads-in-a-half-upgraded-group.md)
 - [An upgrade from 0.1.0 stalled with two signers at the front](vouching-for-a-state.md)
+- [A page from plan 6 split a group under plan 7](a-page-from-plan-6.md)
 
 ## The ledger
 

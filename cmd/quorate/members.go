@@ -239,7 +239,7 @@ func describeAmendment(c *client.Committee, change charter.Change) string {
 // amendmentInForce says how far an amendment that is voted has got.
 func amendmentInForce(c *client.Committee, p *charter.Replacement) string {
 	if p != nil && p.Closes.Below > c.Open() {
-		return "In force. Deposits are credited until the wallet has closed; 'quorate members show' says what that waits for."
+		return "In force. Deposits are credited until the closing point; 'quorate members show' says what that waits for."
 	}
 	if p == nil || !c.CameBy(p) {
 		return "In force. The era ends as soon as the signers are ready; see 'quorate members show'."
