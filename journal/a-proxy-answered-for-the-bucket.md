@@ -6,6 +6,8 @@
 
 **Fix.** One place in the transport demands S3's form of every answer from which a caller concludes something. The probe runs at the start of each run, and its object must come back, since a page can pass for a damaged object. An entry that is listed and can't be fetched fails the survey.
 
+A reviewer then got past this with a filter that replaced only larger downloads by plain text: the probe passed, and every entry seemed damaged. So damage now counts only if the download has the size that the listing gives. A filter that keeps the size still passes for damage.
+
 | idea | verdict |
 |---|---|
 | A write needs an ETag | Not enough: a page that a proxy serves from a file has one. So the body must be empty too. |

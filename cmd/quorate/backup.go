@@ -11,6 +11,7 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/core/backup"
 	"quorate/internal/identity/keys"
+	"quorate/internal/ops/members"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 	"quorate/internal/server/signer"
@@ -129,7 +130,7 @@ func makeBackupFolder(c *config.Config, seat config.Seat, dir string) error {
 type backupCheck struct{ all bool }
 
 func (check *backupCheck) verify(ctx context.Context, c *config.Config, seat config.Seat, lock *keys.Lock) error {
-	at, retired, err := host.FindBackup(ctx, c, seat, lock)
+	at, retired, err := host.FindBackup(ctx, c, askIfNoFolder(ctx, c, seat), lock)
 	if err != nil {
 		return fmt.Errorf("%s: %w", seat.Name, err)
 	} else if retired {
@@ -173,4 +174,20 @@ func restoreBackup(ctx context.Context, c *config.Config, seat config.Seat, lock
 
 func retiredBackup(at backup.Place) string {
 	return fmt.Sprintf("the backup at %s is of an identity that a change of members has retired", at.Store)
+}
+
+// askIfNoFolder puts a seat under the group's present members, unless its signer's data folder is here to tell of them. A retired
+// identity's own backup ends just before the change. The group may be down, which is when a backup matters most.
+func askIfNoFolder(ctx context.Context, c *config.Config, seat config.Seat) config.Seat {
+	if folder, err := host.Folder(c, seat); err == nil && exists(folder) {
+		return seat
+	}
+	ctx, cancel := context.WithTimeout(ctx, healthPatience)
+	defer cancel()
+	latest, err := members.Present(ctx, seat.Treasury, 0)
+	if err != nil {
+		fmt.Fprintf(stdout, "%s: warning: the data folder is not here, and too few signers answer, so this identity may have been retired since era %d.\n", seat.Name, latest.Era())
+	}
+	seat.Treasury = seat.Under(latest)
+	return seat
 }

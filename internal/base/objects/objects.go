@@ -57,6 +57,12 @@ type Linker interface {
 	CreateLinked(ctx context.Context, name, alias string, data []byte) error
 }
 
+// A Sizer is a [Store] whose downloads may be replaced on their way, as by a content filter.
+type Sizer interface {
+	// Size returns the bytes of an object by the store's listing, or [ErrMissing].
+	Size(ctx context.Context, name string) (int64, error)
+}
+
 // An Identity is the same on any host, and differs for a copy at another place.
 type Identity struct {
 	Name string

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/objects"
+	"quorate/internal/base/objects/objectstest"
 	"quorate/internal/identity/charter/chartertest"
 )
 
@@ -116,15 +117,27 @@ type withholding struct{ objects.Store }
 
 func (withholding) Get(context.Context, string) ([]byte, error) { return nil, objects.ErrMissing }
 
+// filtering is a store whose downloads are replaced by a text.
+type filtering struct{ *objectstest.Memory }
+
+func (filtering) Get(context.Context, string) ([]byte, error) { return []byte("blocked"), nil }
+
+func (f filtering) Size(_ context.Context, name string) (int64, error) {
+	return int64(len(f.Objects[name])), nil
+}
+
 func TestABackupThatIsListedAndCannotBeFetchedIsLeftAlone(t *testing.T) {
 	g := chartertest.New(5, 7)
-	ahead, s := backedUp(t, g, 0), newSigner(t, g, 0)
+	ahead := backedUp(t, g, 0)
 	before := maps.Clone(ahead.store.Objects)
-	s.place.Store = withholding{ahead.store}
-	s.restart()
-	s.play(1)
-	require.ErrorContains(t, s.stream.Problem(), "doesn't give it")
-	require.Equal(t, before, ahead.store.Objects)
-	_, err := s.place.Last(t.Context())
-	require.Error(t, err)
+	for _, proxied := range []objects.Store{withholding{ahead.store}, filtering{ahead.store}} {
+		s := newSigner(t, g, 0)
+		s.place.Store = proxied
+		s.restart()
+		s.play(1)
+		require.ErrorContains(t, s.stream.Problem(), "doesn't give it")
+		require.Equal(t, before, ahead.store.Objects)
+		_, err := s.place.Last(t.Context())
+		require.Error(t, err)
+	}
 }

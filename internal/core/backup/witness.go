@@ -44,14 +44,7 @@ func (p Place) readEnd(ctx context.Context) (end logEnd, _ error) {
 		return end, err
 	}
 	end.numbers = numbersOf(names)
-	// An entry that is listed is not lost, and it may be the one which shows that the disk has gone back.
-	read := func(name string) (*entry, error) {
-		e, err := p.readEntry(ctx, name)
-		if errors.Is(err, ErrCut) && slices.Contains(names, name) {
-			return nil, fmt.Errorf("the store lists %s, and doesn't give it; check any proxy before the store, or else delete that object", name)
-		}
-		return e, err
-	}
+	read := func(name string) (*entry, error) { return p.readListed(ctx, name, names) }
 	switch head, err := read(headName); {
 	case err == nil && head.whole():
 		end.head = head
@@ -60,6 +53,25 @@ func (p Place) readEnd(ctx context.Context) (end logEnd, _ error) {
 	}
 	end.last, end.sound, err = p.witness(read, end.head, end.numbers)
 	return end, err
+}
+
+// readListed is [Place.readEntry], but believes no loss and no damage that the store's listing contradicts. Something
+// else has answered then, and the entry may be the one which shows that the disk has gone back.
+func (p Place) readListed(ctx context.Context, name string, listed []string) (*entry, error) {
+	withheld := fmt.Errorf("the store lists %s, and doesn't give it; check any proxy before the store, or else delete that object", name)
+	data, err := p.get(ctx, name)
+	if errors.Is(err, ErrCut) && slices.Contains(listed, name) {
+		return nil, withheld
+	} else if err != nil {
+		return nil, err
+	}
+	e, unsound := p.unseal(name, data)
+	if sizer, ok := p.Store.(objects.Sizer); ok && unsound != nil {
+		if size, err := sizer.Size(ctx, name); err != nil || size != int64(len(data)) {
+			return nil, errors.Join(withheld, err)
+		}
+	}
+	return e, unsound
 }
 
 // EraIn returns the value of [store.Era] in a store's head, or failing that in its last whole entry. It returns nil if the store

@@ -6,6 +6,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"crypto/sha256"
@@ -198,6 +199,19 @@ func (s *store) List(ctx context.Context, kind string) ([]string, error) {
 	})
 	slices.Sort(names) // some kinds of bucket list in no order
 	return names, about(kind, err)
+}
+
+// Size implements [objects.Sizer].
+func (s *store) Size(ctx context.Context, name string) (int64, error) {
+	size, err := patiently(ctx, s.Server, call{}, func(ctx context.Context) (int64, error) {
+		for object := range s.core.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + name, Recursive: true}) {
+			if object.Err != nil || object.Key == s.prefix+name {
+				return object.Size, explain(object.Err)
+			}
+		}
+		return 0, cmp.Or(ctx.Err(), objects.ErrMissing)
+	})
+	return size, about(name, err)
 }
 
 // Delete has no second try, which could land after one of the objects was written again.

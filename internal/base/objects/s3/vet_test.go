@@ -66,3 +66,13 @@ func TestAProxysPageIsNotTakenForTheStoresAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestASizeComesFromTheListing(t *testing.T) {
+	s := fake(t, page(200, "text/plain", "blocked", isDownload))
+	require.NoError(t, s.Put(t.Context(), "log/12", []byte{1, 2}))
+	size, err := s.(objects.Sizer).Size(t.Context(), "log/12")
+	require.NoError(t, err)
+	require.EqualValues(t, 2, size)
+	_, err = s.(objects.Sizer).Size(t.Context(), "log/1")
+	require.ErrorIs(t, err, objects.ErrMissing)
+}

@@ -139,7 +139,7 @@ func (f *Fake) list(prefix string) []byte {
 	answer := []byte("<ListBucketResult>")
 	for _, name := range slices.Sorted(maps.Keys(f.objects)) {
 		if strings.HasPrefix(name, prefix) {
-			answer = fmt.Appendf(answer, "<Contents><Key>%s</Key></Contents>", name)
+			answer = fmt.Appendf(answer, "<Contents><Key>%s</Key><Size>%d</Size></Contents>", name, len(f.objects[name]))
 		}
 	}
 	return append(answer, "</ListBucketResult>"...)
