@@ -60,6 +60,9 @@ func openBoard(dir string, t *directory.Treasury, leaver int) (*Board, error) {
 // Close ends the board's connections.
 func (b *Board) Close() { b.client.Close() }
 
+// Most treasuries that exist need only a read of their rules. A signer queues no more than four of one operator's approvals.
+const readsAtOnce, votesAtOnce = 128, 4
+
 // Grow creates treasuries until the group has count of them. Those that it has already come to watch as many addresses as
 // their policyOf, and otherwise keep their own policy.
 func (b *Board) Grow(ctx context.Context, count uint32, policyOf func(number uint32) *charter.Policy) error {
@@ -68,10 +71,11 @@ func (b *Board) Grow(ctx context.Context, count uint32, policyOf func(number uin
 		return err
 	}
 	votes, voting := errgroup.WithContext(ctx)
-	votes.SetLimit(4) // a signer queues no more of one operator's approvals
+	votes.SetLimit(readsAtOnce)
+	turns := make(chan struct{}, votesAtOnce)
 	for n := range min(count, group.Treasuries) {
 		if addresses := policyOf(n).Addresses; addresses > 0 && voting.Err() == nil {
-			votes.Go(func() error { return b.watch(voting, n, addresses) })
+			votes.Go(func() error { return b.watch(voting, n, addresses, turns) })
 		}
 	}
 	err = votes.Wait()
@@ -89,8 +93,8 @@ func (b *Board) Grow(ctx context.Context, count uint32, policyOf func(number uin
 	return err
 }
 
-// watch has a treasury watch at least so many addresses.
-func (b *Board) watch(ctx context.Context, treasury, addresses uint32) error {
+// watch has a treasury watch at least so many addresses. Its vote takes one of the turns.
+func (b *Board) watch(ctx context.Context, treasury, addresses uint32, turns chan struct{}) error {
 	told, err := b.client.Treasury(treasury).RulesInForce(ctx)
 	if err != nil || told.Policy.Addresses >= addresses {
 		return err
@@ -100,6 +104,8 @@ func (b *Board) watch(ctx context.Context, treasury, addresses uint32) error {
 		return err
 	}
 	rules.Policy.Addresses = addresses
+	turns <- struct{}{}
+	defer func() { <-turns }()
 	return b.enact(ctx, charter.Change{Action: charter.SetPolicy, Treasury: treasury, Version: rules.Version, Policy: rules.Policy})
 }
 
