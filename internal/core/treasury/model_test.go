@@ -86,6 +86,9 @@ func (m *model) answered(w request.Withdrawal, a request.Answer) {
 	m.matches(r, a.Record)
 }
 
+// leftOpen has the other answers after which a later row of the batch may take a request's funds.
+var leftOpen = []request.Code{request.CodeFeeLimit, request.CodeShortOfVolume, request.CodeShortOfFunds}
+
 // recorded judges the answer to a new id, and reports whether the id is now used.
 func (m *model) recorded(w request.Withdrawal, a request.Answer) bool {
 	m.t.Helper()
@@ -104,7 +107,7 @@ func (m *model) recorded(w request.Withdrawal, a request.Answer) bool {
 		m.t.Fatalf("the honest clocks are right, yet %q gets %v", w.ID, a.Err)
 	case c == request.CodeVolumeLimit && m.plan >= 7 && w.Amount+feeBound(m.charter, 1, w.Script, 0) <= m.charter.Policy.VolumeLimit:
 		m.t.Fatalf("%q is refused for good, though an empty window has room for %d", w.ID, w.Amount)
-	case undecided(a):
+	case undecided(a), m.plan >= 8 && slices.Contains(leftOpen, c):
 		m.undecided = append(m.undecided, w.ID)
 	case c == "":
 		m.overtaken, m.undecided = append(m.overtaken, m.undecided...), nil
