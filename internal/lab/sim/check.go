@@ -392,6 +392,7 @@ func (w *world) ordered(n *node, r *catchup.Record) {
 	}
 	w.check.epochs[n.era.offset+r.Round] = r.Order
 	w.checkRate(n, r.Epoch)
+	w.noteStillOpen(n)
 	w.count("order: epoch")
 	w.Reached["order: slot skipped"] += w.size - r.Slots.Len()
 	if slices.ContainsFunc(r.Blocks, (*order.Block).LeftOut) {

@@ -19,6 +19,7 @@ type closures struct {
 	cuts       []closureCut
 	allowed    map[uint64]bitcoin.Amount // by version of the group's rules: the most that a vote would write off
 	known      map[uint64]knownAtVote    // likewise
+	stillOpen  map[uint64]uint64         // likewise: the last position that a plan has applied before the closing point
 	barred     map[string]bitcoin.Place  // by script: the closed wallets' addresses that were watched at their vote
 	unrecorded bool                      // some wallet has closed under a plan that keeps no records
 	highest    int                       // no vote has been to close this wallet, or a later one
@@ -57,7 +58,7 @@ func (w *world) closure(below int, writeOff bitcoin.Amount) charter.Change {
 	change := w.propose(p)
 	if w.closures.allowed == nil {
 		w.closures.allowed, w.closures.known = map[uint64]bitcoin.Amount{}, map[uint64]knownAtVote{}
-		w.closures.barred = map[string]bitcoin.Place{}
+		w.closures.barred, w.closures.stillOpen = map[string]bitcoin.Place{}, map[uint64]uint64{}
 	}
 	w.noteKnown(change.Version)
 	w.closures.allowed[change.Version] = max(w.closures.allowed[change.Version], p.WriteOff)
@@ -125,7 +126,8 @@ func (w *world) isUncredited(coin bitcoin.Outpoint) bool {
 
 // noteClosure takes a committee that has just closed wallets, with the last state of the era before.
 //
-// The chain of eras doesn't have the closing point, so the plan's count gives the cut. [world.auditPlaces] checks it coin by coin.
+// Only before plan 8, and only on the simulated ledger, does the chain of eras have the closing point. Otherwise the plan's count
+// gives the cut, which must not lie before any epoch that still awaited that point. [world.auditPlaces] checks it coin by coin.
 func (w *world) noteClosure(c charter.Closure, plan *treasury.Treasury) {
 	w.count("closures: closed")
 	fed := w.ledger.fedDeposits()
@@ -137,6 +139,11 @@ func (w *world) noteClosure(c charter.Closure, plan *treasury.Treasury) {
 	cut, unapplied := &w.closures.cuts[len(w.closures.cuts)-1], func(d fedDeposit) bool { return d.position > plan.Position() }
 	for cut.deposit > 0 && uint64(len(slices.DeleteFunc(w.uncredited(), unapplied))) < plan.Overview().Closed.Uncredited.Coins {
 		cut.deposit--
+	}
+	if plan.Version() < recordingPlan && !w.ledger.onBitcoin() {
+		cut.deposit = countBefore(c.From)
+	} else if open := w.closures.stillOpen[plan.Closing().Amended-1]; cut.deposit < countBefore(open+1) && !w.check.restored {
+		w.fail("closures: a deposit up to position %d is not credited, though the closing point came later", open)
 	}
 	w.checkGivenUp(c.Below, plan)
 	for _, t := range w.ledger.mempool {

@@ -71,6 +71,18 @@ func (w *world) noteKnown(version uint64) {
 	w.closures.known[version] = known
 }
 
+// noteStillOpen follows an honest signer's epoch.
+func (w *world) noteStillOpen(n *node) {
+	if w.closures.stillOpen == nil || n.process.replica == nil || n.faulty() {
+		return
+	}
+	before := []treasury.ClosureWait{treasury.AwaitsSurvey, treasury.AwaitsSweep, treasury.AwaitsPayment, treasury.AwaitsIncoming}
+	if t := n.process.replica.Treasury(); t != nil && slices.Contains(before, t.Overview().Closed.Awaits) {
+		vote := t.Closing().Amended - 1
+		w.closures.stillOpen[vote] = max(w.closures.stillOpen[vote], t.Position())
+	}
+}
+
 // checkGivenUp takes the last state of an era that closes wallets. It has given up no more than its vote names of what was known by then.
 func (w *world) checkGivenUp(below int, plan *treasury.Treasury) {
 	vote := plan.Closing().Amended - 1
