@@ -31,7 +31,7 @@ go_test = $(if $2,GOFLAGS='$(GOFLAGS) -trimpath' $3 go test -vet=off -timeout 30
 # test leaves out the tests that this file lists, and test-slow runs just those.
 LONG = '$(shell sed -e '/^\#/d' -e '/^$$/d' -e 's,/,$$/^,g' -e 's/.*/^&$$/' test/long.txt | paste -sd '|' -)'
 
-.PHONY: build demo demo-bitcoin test test-long test-slow test-clusters test-bitcoin test-race test-portable test-python test-s3 test-release models lint release clean
+.PHONY: build demo demo-bitcoin test test-long test-slow test-clusters test-promises test-bitcoin test-race test-portable test-python test-s3 test-release models lint release clean
 
 build:
 	$(GO_BUILD) -o bin/quorate ./cmd/quorate
@@ -47,13 +47,18 @@ test:
 	@$(call go_test,-skip $(LONG),$(filter-out $(CLUSTERS),$(PACKAGES)),GOGC=400)
 	@$(call go_test,-count=1,$(filter $(QUICK_CLUSTERS),$(PACKAGES)))
 
-test-long: test-slow test-clusters
+test-long: test-slow test-clusters test-promises
 
 test-slow:
 	@$(call go_test,-run $(LONG),$(filter-out $(CLUSTERS),$(PACKAGES)),GOGC=400)
 
 test-clusters:
-	@$(call go_test,-count=1,$(filter-out $(QUICK_CLUSTERS) $(BITCOIN),$(filter $(CLUSTERS),$(PACKAGES))))
+	@$(call go_test,-count=1,$(filter-out $(QUICK_CLUSTERS) $(BITCOIN) $(PROMISES),$(filter $(CLUSTERS),$(PACKAGES))))
+
+# The check from outside holds each request to 10 s, so it needs cores that nothing else uses.
+PROMISES := quorate/test/promises
+test-promises:
+	@$(call go_test,-count=1,$(filter $(PROMISES),$(PACKAGES)))
 
 # Real signers on real btcd nodes. The tests mostly wait, so more run at once than there are cores.
 BITCOIN := quorate/test/bitcoin

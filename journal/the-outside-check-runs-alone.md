@@ -1,0 +1,9 @@
+# The outside check runs alone in CI
+
+**How it showed.** `TestPromisesHoldUnderFaults` failed its limit of 10 s once: 192 requests waited up to 13.1 s. No other promise broke. The test ran beside the other cluster tests, the race detector and some unrelated loads, at a load average of about 370 on 32 cores.
+
+**Where the time went.** An era ended while one signer was wiped and another was down. Signing the next era took 6 s, and beginning it 3 s more. That is the known slow end of an era beside slow disks, which is still open.
+
+**Whether it was new.** The same test ran twice on this code and twice on release 0.7.0, on a quiet machine. The longest waits were 2.5 and 1.7 s, against 2.1 and 2.6 s.
+
+**What changed.** CI gives `test/promises` the machine to itself, after the other tests. Its limits, workloads and seeds are as they were. That makes CI about ten minutes longer.
