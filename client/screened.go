@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"net/url"
@@ -19,8 +20,9 @@ type (
 	Screened = wire.Screened
 )
 
-// Screened returns a page of the deposits that were ever frozen, oldest first, each with its present status. after is the
-// Next of the page before, or 0. The limit is at most 1,000, and 0 means 100. A page may be shorter while it has More.
+// Screened returns a page of the deposits that were ever frozen, oldest first, each with a status that it had during
+// the call. after is the Next of the page before, or 0. The limit is at most 1,000, and 0 means 100.
+// A page may be shorter while it has More.
 func (c *Client) Screened(ctx context.Context, after uint64, limit int) (Screened, error) {
 	if c.treasury == All {
 		return Screened{}, errWhichTreasury
@@ -31,7 +33,13 @@ func (c *Client) Screened(ctx context.Context, after uint64, limit int) (Screene
 	}
 	query := pageQuery("after", after, limit)
 	query.Set("until", strconv.FormatUint(now.Screened, 10))
-	return agreed[Screened](ctx, c, message{path: "screened", query: query})
+	type end struct {
+		next uint64
+		more bool
+	}
+	at, rows, err := agreedRows(ctx, c, message{path: "screened", query: query}, cmp.Or(limit, wire.DefaultPage),
+		func(page Screened) (end, []ScreenedDeposit) { return end{page.Next, page.More}, page.Screened })
+	return Screened{Screened: rows, Next: at.next, More: at.more}, err
 }
 
 // ScreenedDeposit returns the one with a coin, which is written TXID:INDEX. The error has CodeNotFound if that was never frozen.

@@ -13,6 +13,8 @@ from urllib.parse import quote
 from .ballot import believed_result, contradicts, itemized_result
 from .group import Group, Question
 from .model import ALL, Balance, Ref, Rejected, Result, Status, UnknownOutcome, Withdrawal, take
+from .records import Page
+from .rows import Rows
 from .testimony import Testimony
 
 T = TypeVar("T")
@@ -234,6 +236,20 @@ class Judge:
         question = Question(self._requester.read(path, treasury=treasury), read)
         await self._group.consult(lambda: question, hear, lambda: self._lacking(said), said.clear)
         return _commonest(said)
+
+    async def agreed_rows(
+        self, path: str, treasury: int, read: Callable[[Any], Page[T]]
+    ) -> Page[T]:
+        """Is `agreed` for a page whose rows change meanwhile."""
+        rows: Rows[T] = Rows(self.vouchers)
+
+        async def hear(signer: int, page: Page[T]) -> None:
+            rows.hear(signer, page)
+
+        question = Question(self._requester.read(path, treasury=treasury), read)
+        await self._group.consult(lambda: question, hear, rows.need, rows.forget)
+        assert rows.agreed is not None
+        return rows.agreed
 
     async def _present(self, treasury: int) -> Balance | int:
         """Returns the balance if enough signers give the same. Otherwise it returns an epoch that

@@ -16,7 +16,7 @@ from .records import Deposit, Estimate, Page, Treasury, UncreditedPayment
 T = TypeVar("T")
 
 
-def _page(v: Any, name: str, read: Callable[[Any], T], limit: int) -> Page[T]:
+def read_page(v: Any, name: str, read: Callable[[Any], T], limit: int) -> Page[T]:
     if len(items := take(v, name, list)) > limit:
         raise ValueError("the page is too long")
     return Page(tuple(map(read, items)), take(v, "next", int), take(v, "more", bool))
@@ -35,17 +35,31 @@ def _middle(said: Iterable[Collection[int]], vouchers: int) -> int | None:
 async def uncredited(
     judge: Judge, treasury: int, after: int, limit: int
 ) -> Page[UncreditedPayment]:
-    def read(v: Any) -> Page[UncreditedPayment]:
-        return _page(v, "payments", UncreditedPayment.from_json, limit)
+    """While payments arrive, honest pages end at different numbers. Up to one they are the same."""
 
-    return await judge.agreed(f"uncredited?after={after}&limit={limit}", treasury, read)
+    def read(v: Any) -> Page[UncreditedPayment]:
+        return read_page(v, "payments", UncreditedPayment.from_json, limit)
+
+    def merge(said: list[list[Page[UncreditedPayment]]]) -> Page[UncreditedPayment] | None:
+        end = _middle(([p.next for p in pages] for pages in said), judge.vouchers)
+        if end is None:
+            return None
+        over = _vouched(said, lambda p: not p.more and p.next <= end) >= judge.vouchers
+        if not over and _vouched(said, lambda p: p.more or p.next > end) < judge.vouchers:
+            return None
+        latest = (pages[-1] for pages in said if pages[-1].next >= end)
+        starts = [tuple(u for u in p.items if u.number <= end) for p in latest]
+        agreed = (items for items in starts if starts.count(items) >= judge.vouchers)
+        return next((Page(items, end, not over) for items in agreed), None)
+
+    return await judge.merged(f"uncredited?after={after}&limit={limit}", treasury, read, merge)
 
 
 async def deposits(judge: Judge, treasury: int, after: int, limit: int) -> Page[Deposit]:
     """While deposits arrive, honest pages differ in length. Up to one length they are the same."""
 
     def read(v: Any) -> Page[Deposit]:
-        return _page(v, "deposits", Deposit.from_json, limit)
+        return read_page(v, "deposits", Deposit.from_json, limit)
 
     def merge(said: list[list[Page[Deposit]]]) -> Page[Deposit] | None:
         length = _middle(([len(p.items) for p in pages] for pages in said), judge.vouchers)
@@ -64,7 +78,7 @@ async def treasuries(judge: Judge, start: int, limit: int) -> Page[Treasury]:
     """Each balance lies between two that honest signers gave."""
 
     def read(v: Any) -> tuple[Page[Treasury], list[int]]:
-        page = _page(v, "treasuries", Treasury.from_json, limit)
+        page = read_page(v, "treasuries", Treasury.from_json, limit)
         shape = replace(page, items=tuple(replace(t, balance=0) for t in page.items))
         return shape, [t.balance for t in page.items]
 
@@ -145,7 +159,7 @@ class Listing:
         return replace(page, next=self._sign * page.next)
 
     def _read(self, v: Any) -> Page[Result]:
-        page, last = _page(v, "results", Result.from_signer, self._limit), self._after
+        page, last = read_page(v, "results", Result.from_signer, self._limit), self._after
         page = replace(page, next=self._sign * page.next)
         for r in page.items:
             fits = r.status and r.status == (self._status or r.status)

@@ -5,7 +5,8 @@ import re
 from typing import Any
 
 from .judge import Judge
-from .model import Error, Rejected, UnknownOutcome, Withdrawal, take
+from .lists import read_page
+from .model import Error, Rejected, UnknownOutcome, Withdrawal
 from .records import Page, ScreenedDeposit
 
 _COIN = re.compile("[0-9a-f]{64}:(0|[1-9][0-9]{0,9})")
@@ -21,9 +22,8 @@ def check_coin(coin: str) -> str:
     return coin
 
 
-def _read(v: Any) -> Page[ScreenedDeposit]:
-    items = tuple(map(ScreenedDeposit.from_json, take(v, "screened", list)))
-    return Page(items, take(v, "next", int), take(v, "more", bool))
+def _read(v: Any, limit: int = 1) -> Page[ScreenedDeposit]:
+    return read_page(v, "screened", ScreenedDeposit.from_json, limit)
 
 
 async def page(judge: Judge, treasury: int, after: int, limit: int) -> Page[ScreenedDeposit]:
@@ -32,7 +32,7 @@ async def page(judge: Judge, treasury: int, after: int, limit: int) -> Page[Scre
     if until <= after:
         return Page((), after, False)
     path = f"screened?after={after}&limit={limit}&until={until}"
-    return await judge.agreed(path, treasury, _read)
+    return await judge.agreed_rows(path, treasury, lambda v: _read(v, limit))
 
 
 async def release(judge: Judge, treasury: int, coin: str, deadline: float) -> ScreenedDeposit:
