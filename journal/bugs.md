@@ -78,11 +78,13 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [The Python client couldn't read a charter that screens](python-lacked-screen-deposits.md)
 - [Both clients took a field from one signer](one-signers-field.md)
 - [A treasury that had run dry passed health](dry-treasury-passed-health.md)
+- [Reviews hid a dry treasury from health](reviews-hid-a-dry-treasury.md)
 - [The manual had a back end both refund a withdrawal and pay it](refunded-and-paid.md)
 - [The example back end couldn't reconcile after a return](example-after-a-return.md)
 - [The Python client gave every busy treasury a lane](python-lanes-without-limit.md)
 - [Two of three kinds of webhook failed unseen, came late, or never came](silent-webhooks.md)
 - [The list of treasuries hung beside screened deposits](list-hung-beside-screened-deposits.md)
+- [The list of screened deposits hung beside releases](list-hung-beside-releases.md)
 - [Webhooks about unconfirmed deposits stopped with many treasuries](poll-outlasted-its-time.md)
 - [Three alerts missed an outage, or invented one](alerts-that-missed.md)
 

@@ -49,11 +49,14 @@ func (f *shortfall) judge(now time.Time, a treasury.Account, s *treasury.Summary
 	}
 	// A new group is started first and funded then, and lacks nothing until it is asked.
 	f.barred, f.turnedAway = 0, turned.Still
+	held := a.HeldForFunds()
 	switch smallest, asked := max(dust, a.Policy().MinAmount), s.Waiting == 0 && (f.requests > 0 || turned.Any); {
 	case asked && s.Spendable < smallest:
 		f.reason = emptyReason
 	case f.least > s.Spendable:
 		f.reason = fmt.Sprintf("the treasury can pay none of the last %d requests, so others as large are refused for good until it gets a deposit", refusalRun)
+	case held >= refusalRun:
+		f.reason = fmt.Sprintf("%d requests are held for a lack of funds, and stay unpaid until the treasury gets a deposit", held)
 	case asked && s.Admissible < smallest:
 		f.reason, f.barred = "", smallest
 	case f.least > s.Admissible:

@@ -119,3 +119,49 @@ func TestATreasuryThatTurnsRequestsAwayWithoutARecordIsStalledUntilItWouldNot(t 
 	require.Zero(t, examine(dry))
 	require.Zero(t, examine(dear))
 }
+
+func TestADryTreasuryIsStalledThoughItsRequestsAreReviewed(t *testing.T) {
+	const small, reviewed = 100_000, 2_000_000
+	for name, c := range map[string]struct {
+		amounts []bitcoin.Amount // in turn
+		quiet   int              // after so many requests, one more shows the lack
+		words   string
+	}{
+		"every fifth": {[]bitcoin.Amount{small, small, small, small, reviewed}, 11, "turned away for a lack of funds"},
+		"all":         {[]bitcoin.Amount{reviewed}, refusalRun - 1, "10 requests are held for a lack of funds"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e6))
+			w.ConfirmAfter = 5
+			policy := *w.Policy()
+			policy.RetryIfShort, policy.ReviewAbove, policy.Delay = true, 1e6, time.Second
+			w.Create(1, &policy)
+			w.DepositTo(1, 20_000)
+			examine := func() (f finding) {
+				require.NoError(t, plantest.Runner(t, w).ReadNow(func(v *plan.View) error {
+					f = examiner{330, time.Second}.examine(w.Time(), v, 1)
+					return nil
+				}))
+				return f
+			}
+			for id := range c.quiet + 1 {
+				require.Zero(t, examine())
+				for range 3 {
+					w.Send(request.Withdrawal{Treasury: 1, ID: fmt.Sprint(id), Script: treasurytest.Payee, Amount: c.amounts[id%len(c.amounts)]})
+					w.Step()
+				}
+				if id%5 == 1 || id == c.quiet { // so some are turned away during a review, and some after it
+					for end := w.Time().Add(3 * time.Second); w.Time().Before(end); {
+						w.Step()
+					}
+				}
+			}
+			require.Equal(t, NoFunds, examine().Cause)
+			require.Contains(t, examine().Reason, c.words)
+			w.DepositTo(1, 1e8)
+			w.Step()
+			require.True(t, w.Settle(100))
+			require.Zero(t, examine())
+		})
+	}
+}

@@ -28,8 +28,9 @@ func (a *account) straysKey() paged.Key {
 	return paged.Key{Space: spaceBacklog, Part: partTurnedAway, Page: uint64(a.number)}
 }
 
-// accepted counts the requests that are not refused. A sender may cancel each id that is turned away, and that must not end a run.
-func (a *account) accepted() uint64 { return a.recorded() - a.totals.Refused }
+// accepted counts the requests that have had funds set aside. Only such a one ends a run: a sender may cancel each id that
+// is turned away, and one that passes its review is received, and held, whatever the treasury lacks.
+func (a *account) accepted() uint64 { return a.recorded() - a.totals.Refused - a.backlog.unowed() }
 
 // strays returns the latest, up to [ShortRun], since the treasury last accepted a request.
 func (a *account) strays() (list []stray) {
@@ -103,4 +104,14 @@ func (a Account) answerTo(s stray, at time.Time) request.Code {
 	default:
 		return ""
 	}
+}
+
+// HeldForFunds returns how many requests are held until the treasury gets a deposit. Those were never turned away: a
+// review, for one, looks at the funds only when it ends.
+func (a Account) HeldForFunds() uint64 {
+	n := a.backlog.line(forFunds).Len()
+	if exempt := a.backlog.line(forRoom); !a.limited() || exempt.amount > a.covered() {
+		n += exempt.Len()
+	}
+	return n
 }
