@@ -90,6 +90,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 
 ## Bitcoin
 
+- [A stop left the list of read transactions short](a-stop-left-the-mempools-list-short.md)
 - [A signer went blind to a chain of payments](children-before-parents.md)
 - [Fewer keys than the threshold halted a group](false-markers.md)
 - [On Bitcoin, a second charter on the same keys halted a live group](holder-marks.md)

@@ -262,12 +262,24 @@ func (u *unburied) load() {
 	}
 }
 
-// save writes down which transactions are no candidates and can pay the group nothing, if that is due.
+// save calls [unburied.writeDown] if that is due.
 func (u *unburied) save(now time.Time) {
-	m := &u.mempool
-	if m.unsaved < worthSaving || now.Before(m.saveAt) {
-		return
+	if m := &u.mempool; m.unsaved >= worthSaving && !now.Before(m.saveAt) {
+		u.writeDown()
+		m.saveAt = now.Add(saveEvery)
 	}
+}
+
+// saveLast comes at a stop. A list that this run has begun is completed, however little it lacks.
+func (u *unburied) saveLast() {
+	if m := &u.mempool; m.unsaved >= worthSaving || m.unsaved > 0 && !m.saveAt.IsZero() {
+		u.writeDown()
+	}
+}
+
+// writeDown stores which transactions are no candidates and can pay the group nothing.
+func (u *unburied) writeDown() {
+	m := &u.mempool
 	var foreign []bitcoin.TxID
 	for id, standing := range m.has {
 		if standing == read && u.candidates[id] == nil && u.arrivals.txs[id] == nil && !u.arrivals.unwatched[id] {
@@ -275,5 +287,5 @@ func (u *unburied) save(now time.Time) {
 		}
 	}
 	_ = u.index.SaveForeign(u.keys[1:], foreign) // without it, the next start only takes longer
-	m.unsaved, m.saveAt = 0, now.Add(saveEvery)
+	m.unsaved = 0
 }

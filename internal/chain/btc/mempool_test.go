@@ -169,3 +169,28 @@ func TestWithoutItsMempoolAStreamHasEntriesButIsNeverCurrent(t *testing.T) {
 		})
 	}
 }
+
+// On a slow host, the list is first written down in the middle of the reading.
+func TestAStopWritesDownWhatWasReadSinceTheLastTime(t *testing.T) {
+	s := newSigner(t)
+	all, first := crowd(), map[string]string{}
+	for id, tx := range all {
+		if len(first) < crowdSize-100 {
+			first[id] = tx
+		}
+	}
+	s.node.change(func() { s.node.crowd, s.node.errors = first, noSearch })
+	s.open()
+	s.mustListFirst()
+	spend := s.spendOf(s.deposit)
+	s.node.change(func() { s.node.mempool, s.node.crowd = []*wire.MsgTx{spend}, all })
+	must(t, s.follow(func(u ledger.Update) bool { return len(u.Mempool) > 0 }))
+	s.Close()
+
+	before := s.node.count("getrawtransaction")
+	s.open()
+	s.mustListFirst(spend)
+	if again := s.node.count("getrawtransaction") - before; again != 1 {
+		t.Errorf("the second start read %d transactions", again)
+	}
+}

@@ -73,7 +73,7 @@ func (p *poller) run() {
 		}
 	}
 	if u := p.unburied; u != nil {
-		u.save(u.mempool.saveAt)
+		u.saveLast()
 	}
 }
 
