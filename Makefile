@@ -47,13 +47,17 @@ test:
 	@$(call go_test,-skip $(LONG),$(filter-out $(CLUSTERS),$(PACKAGES)),GOGC=400)
 	@$(call go_test,-count=1,$(filter $(QUICK_CLUSTERS),$(PACKAGES)))
 
-test-long: test-slow test-clusters test-promises
+test-long: test-slow
+	@$(MAKE) test-clusters
+	@$(MAKE) test-promises
 
 test-slow:
 	@$(call go_test,-run $(LONG),$(filter-out $(CLUSTERS),$(PACKAGES)),GOGC=400)
 
+# Each test runs eight processes or more, and the packages run side by side. With one test for each core in each, all would starve.
+CLUSTERS_AT_ONCE = $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) / 4)); echo $$((n > 2 ? n : 2)))
 test-clusters:
-	@$(call go_test,-count=1,$(filter-out $(QUICK_CLUSTERS) $(BITCOIN) $(PROMISES),$(filter $(CLUSTERS),$(PACKAGES))))
+	@$(call go_test,-count=1 -parallel $(CLUSTERS_AT_ONCE),$(filter-out $(QUICK_CLUSTERS) $(BITCOIN) $(PROMISES),$(filter $(CLUSTERS),$(PACKAGES))))
 
 # The check from outside holds each request to 10 s, so it needs cores that nothing else uses.
 PROMISES := quorate/test/promises

@@ -616,7 +616,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 
 ## Testing and measuring
 
-- [The outside check runs alone in CI](the-outside-check-runs-alone.md)
+- [Tests with time limits get idle cores in CI](the-outside-check-runs-alone.md)
 - [An earlier release's `dev` failed now and then in the upgrade tests](taken-port.md)
 - [A stand-in's missing figures made a test of hedging fail](a-stand-in-without-figures.md)
 - [A test of the listener timed the processor](a-test-timed-the-processor.md)
