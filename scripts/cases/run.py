@@ -24,6 +24,7 @@ from typing import Any
 HERE = Path(__file__).resolve().parent
 COMMON = "--signer-cores 1 --rate 2000 --coins 1000000 --answers=false"
 MANY = "--treasuries 10000 --skew 10000 --coin-skew 1e6 --total-coins 3000000"
+FAR = f"--layout four-sites --backup {MANY}"
 
 # By name: the case's flags, and what it shows.
 CASES = {
@@ -33,6 +34,11 @@ CASES = {
     "cuts": ("--duration 25s", "six one-way cuts"),
     "far-cuts": ("--duration 29s --coins 200000", "six one-way cuts, and 40 ms on every link"),
     "far-frozen": ("--duration 25s --coins 200000", "pairs frozen, and 40 ms on every link"),
+    "stalls": (f"--duration 30s {FAR}", "two links a second stall for 200 to 600 ms"),
+    "stalls-often": (f"--duration 30s {FAR}", "eight a second, and some for twice as long again"),
+    "one-way": (f"--duration 32s {FAR}", "one to three links fail one way, for 1 to 7 s"),
+    "rolling": (f"--duration 62s --rate 8000 {FAR}", "Tokyo is dead, and the rest restart in turn"),
+    "rolling-fast": (f"--duration 50s --rate 8000 {FAR}", "the same with 5 dead, and short gaps"),
     "five-left": ("--duration 20s", "two lag, then two die and one loses its disk"),
     "split": ("--duration 30s", "4-3 splits of 10 s and 3 s"),
     "backlog": ("--duration 130s", "a 4-3 split of 100 s, which leaves 200,000 to pay"),

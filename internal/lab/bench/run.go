@@ -215,7 +215,7 @@ func (r *run) playFaults(ctx context.Context, meter *usage.Meter) error {
 	}
 	for _, f := range r.Workload.Faults {
 		// A process takes its counters along when it dies.
-		if early := r.start.Add(f.At - meterLead); f.Action == workload.Kill && time.Now().Before(early) {
+		if early := r.start.Add(f.At - meterLead); (f.Action == workload.Kill || f.Action == workload.Stop) && time.Now().Before(early) {
 			faults.SleepUntil(ctx, early)
 			meter.Sample()
 		}

@@ -90,7 +90,9 @@ func (r *run) stage(ctx context.Context, cluster *local.Cluster, links *relays, 
 // marks returns the starts of the run's stretches, each with the layout's floor for the signers that are then up.
 func (c Cluster) marks(schedule []workload.Fault) (marks []report.Mark) {
 	for _, f := range schedule {
-		marks = append(marks, report.Mark{At: f.At, After: f.String()})
+		if f.Action != workload.Stall { // too brief for a stretch of its own
+			marks = append(marks, report.Mark{At: f.At, After: f.String()})
+		}
 	}
 	if c.Layout == nil {
 		return marks
@@ -115,7 +117,7 @@ func downAt(schedule []workload.Fault, at time.Duration) (down []int) {
 			break
 		}
 		switch f.Action {
-		case workload.Kill, workload.Pause:
+		case workload.Kill, workload.Stop, workload.Pause:
 			down = append(down, f.Signers...)
 		case workload.Restart, workload.Resume, workload.Recover:
 			down = slices.DeleteFunc(down, func(s int) bool { return slices.Contains(f.Signers, s) })

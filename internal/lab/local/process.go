@@ -37,7 +37,7 @@ type Process struct {
 type run struct {
 	cmd    *exec.Cmd
 	exited chan struct{}
-	killed atomic.Bool // by Kill, so its end is no surprise
+	killed atomic.Bool // by Kill or Stop, so its end is no surprise
 }
 
 // Name is the process's host in the placement, such as "signer3".
@@ -74,6 +74,12 @@ func (p *Process) Kill() error {
 	}
 	<-r.exited
 	return nil
+}
+
+// Stop sends SIGTERM and waits for the end. It does nothing to a dead process.
+func (p *Process) Stop() error {
+	p.current().killed.Store(true)
+	return p.stop()
 }
 
 // Pause freezes the process with SIGSTOP.
@@ -146,7 +152,7 @@ func (p *Process) stop() error {
 	}
 }
 
-// Err is nil unless the process has ended other than by Kill. It quotes the
+// Err is nil unless the process has ended other than by Kill or Stop. It quotes the
 // log's last line, which is likely to be the cause.
 func (p *Process) Err() error {
 	r := p.current()

@@ -98,6 +98,15 @@ func TestDelayHoldsWhatItsTargetSends(t *testing.T) {
 	wantSilence(t, callee)
 }
 
+func TestStallHoldsOneDirection(t *testing.T) {
+	n, caller, callee := link(t)
+	n.Apply(workload.Fault{Action: workload.Stall, Signers: []int{0, 3}, Delay: time.Hour})
+	must(caller.Write([]byte("out")))
+	must(callee.Write([]byte("back")))
+	wantBytes(t, caller, []byte("back"))
+	wantSilence(t, callee)
+}
+
 func TestRandomSchedulesKeepToTheFaultModel(t *testing.T) {
 	seen := map[workload.Action]bool{}
 	for seed := range uint64(300) {

@@ -116,6 +116,9 @@ func (p *process) act(action workload.Action, backup string) error {
 	case workload.Kill:
 		p.killed, p.paused = p.killed || running, false
 		return p.Kill()
+	case workload.Stop:
+		p.killed, p.paused = p.killed || running, false
+		return p.Stop()
 	case workload.Restart:
 		p.killed = false
 		return p.Restart()

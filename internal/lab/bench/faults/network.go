@@ -39,6 +39,7 @@ type Network struct {
 type links [layout.Hosts][layout.Hosts]struct {
 	parted, cut bool
 	delay       time.Duration
+	stalledTo   time.Time // what is sent before this leaves only then
 }
 
 // apply changes the links as a network fault says. A partition replaces the
@@ -49,6 +50,8 @@ func (l *links) apply(f workload.Fault) {
 		*l = links{}
 	case workload.Cut:
 		l[f.Signers[0]][f.Signers[1]].cut = true
+	case workload.Stall:
+		l[f.Signers[0]][f.Signers[1]].stalledTo = time.Now().Add(f.Delay)
 	case workload.Delay:
 		for _, from := range f.Signers {
 			for to := range workload.Signers {
@@ -195,6 +198,9 @@ func (n *Network) arrival(from, to, size int) time.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	link, sent := n.layout.Link(from, to), time.Now()
+	if resent := n.links[from][to].stalledTo; resent.After(sent) {
+		sent = resent
+	}
 	if link.BytesPerSecond > 0 {
 		queued := max(n.free[from][to].Sub(sent), 0)
 		sent = sent.Add(queued + time.Duration(float64(size)/link.BytesPerSecond*float64(time.Second)))

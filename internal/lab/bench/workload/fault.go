@@ -15,6 +15,7 @@ type Action string
 // The actions. docs/benchmark.md gives the effect of each.
 const (
 	Kill      Action = "kill"
+	Stop      Action = "stop"
 	Restart   Action = "restart"
 	Pause     Action = "pause"
 	Resume    Action = "resume"
@@ -27,6 +28,7 @@ const (
 	Move      Action = "move"
 	Partition Action = "partition"
 	Cut       Action = "cut"
+	Stall     Action = "stall"
 	Delay     Action = "delay"
 	Heal      Action = "heal"
 )
@@ -39,15 +41,15 @@ type Fault struct {
 	At      time.Duration
 	Action  Action
 	Ledger  bool          // the target is the ledger
-	Signers []int         // the targets; for Cut, the sender and then the receiver
+	Signers []int         // the targets; for Cut and Stall, the sender and then the receiver
 	Sides   [][]int       // for Partition
-	Delay   time.Duration // for Delay
+	Delay   time.Duration // for Delay and Stall
 	Lost    bool          // for Replace: the leaver is killed first, and hands no wallet key over
 }
 
 // OnNetwork reports whether the fault acts on the links between signers.
 func (f Fault) OnNetwork() bool {
-	return f.Action == Partition || f.Action == Cut || f.Action == Delay || f.Action == Heal
+	return f.Action == Partition || f.Action == Cut || f.Action == Stall || f.Action == Delay || f.Action == Heal
 }
 
 // String describes the fault as its row does, without the time.
@@ -59,7 +61,7 @@ func (f Fault) target() string {
 	switch {
 	case f.Ledger:
 		return "ledger"
-	case f.Action == Cut:
+	case f.Action == Cut, f.Action == Stall:
 		return joinSigners(f.Signers, ">")
 	case f.Action == Partition:
 		sides := make([]string, len(f.Sides))
@@ -75,7 +77,7 @@ func (f Fault) arg() string {
 	if f.Lost {
 		return lost
 	}
-	if f.Action != Delay {
+	if f.Action != Delay && f.Action != Stall {
 		return ""
 	}
 	return formatMillis(f.Delay)
@@ -93,7 +95,7 @@ func joinSigners(signers []int, separator string) string {
 func parseFault(at time.Duration, action, target, arg string) (f Fault, err error) {
 	f = Fault{At: at, Action: Action(action)}
 	switch f.Action {
-	case Kill, Restart, Pause, Resume:
+	case Kill, Stop, Restart, Pause, Resume:
 		if f.Ledger = strings.TrimSpace(target) == "ledger"; !f.Ledger {
 			f.Signers, err = parseSigners(target)
 		}
@@ -112,10 +114,12 @@ func parseFault(at time.Duration, action, target, arg string) (f Fault, err erro
 		}
 		f.Signers, err = parseSigners(target)
 	case Cut:
-		f.Signers, err = parseSigners(strings.Replace(target, ">", " ", 1))
-		if err == nil && (len(f.Signers) != 2 || !strings.Contains(target, ">")) {
-			err = errors.New("want a sender and a receiver, as in 0>3")
+		f.Signers, err = parseLink(target)
+	case Stall:
+		if f.Delay, err = parseMillis("arg", arg); err != nil {
+			return f, err
 		}
+		f.Signers, err = parseLink(target)
 	case Partition:
 		f.Sides, err = parseSides(target)
 	case Move:
@@ -127,12 +131,20 @@ func parseFault(at time.Duration, action, target, arg string) (f Fault, err erro
 			err = errors.New("heal ends every network fault and takes no target")
 		}
 	default:
-		return f, fmt.Errorf("action %q: want kill, restart, pause, resume, backup, restore, wipe, recover, replace, rekey, move, partition, cut, delay or heal", action)
+		return f, fmt.Errorf("action %q: want kill, stop, restart, pause, resume, backup, restore, wipe, recover, replace, rekey, move, partition, cut, stall, delay or heal", action)
 	}
 	if err != nil {
 		return f, fmt.Errorf("target %q: %w", target, err)
 	}
 	return f, nil
+}
+
+func parseLink(target string) ([]int, error) {
+	ends, err := parseSigners(strings.Replace(target, ">", " ", 1))
+	if err == nil && (len(ends) != 2 || !strings.Contains(target, ">")) {
+		err = errors.New("want a sender and a receiver, as in 0>3")
+	}
+	return ends, err
 }
 
 func parseSides(target string) ([][]int, error) {

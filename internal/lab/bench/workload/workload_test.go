@@ -155,6 +155,7 @@ func TestBadRowsAreNamed(t *testing.T) {
 func FuzzParseFault(f *testing.F) {
 	f.Add("partition", "0 1|2", "")
 	f.Add("cut", "0>3", "")
+	f.Add("stall", "0>3", "200")
 	f.Add("delay", "1 2", "200")
 	f.Fuzz(func(t *testing.T, action, target, arg string) {
 		fault, err := parseFault(0, action, target, arg)
