@@ -138,6 +138,8 @@ func TestAReaderAwaitsEveryAddressOfTheWalletThatItKnows(t *testing.T) {
 	telling.Go(func() { g.widen(t, r, 1, ranges...) })
 	require.NoError(t, chain.AwaitWatched(t.Context(), r.client, g.last.At(1)))
 	require.EqualValues(t, last+1, r.addresses.extent(g.Script(), 0, 1))
+	_, err := r.client.Watch(g.Script()).Settle(t.Context()) // as every reader does: a collector fetches the older coins
+	require.NoError(t, err)
 	require.Equal(t, [][3]int{{1, 0, last}}, places(r.arrivals(t, g.Script())))
 }
 
