@@ -6,8 +6,19 @@ import (
 
 	dcrd "github.com/decred/dcrd/dcrec/secp256k1/v4"
 
+	"quorate/internal/crypto/lanes"
 	"quorate/internal/crypto/shalanes"
 )
+
+// deriveNonces sets the first n nonces and their copies, in the quickest way. It reports false if the library disagrees.
+func (w *workspace) deriveNonces(n int) bool {
+	if !lanes.Available || n < minVectorBatch {
+		w.deriveByDcrd(n)
+		return true
+	}
+	w.deriveInLanes(n)
+	return w.nonceAgrees(n)
+}
 
 // deriveByDcrd sets the first n nonces and their copies. dcrd's RFC 6979 runs on crypto/sha256, and so on the
 // processor's SHA instructions, which this version of libsecp256k1 can't use.

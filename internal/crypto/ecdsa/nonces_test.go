@@ -29,10 +29,10 @@ func TestNoncesAreTheLibrarys(t *testing.T) {
 
 // signAfterFault signs a good batch, so that the sample has become rare. It then spoils a constant of the
 // derivation in some lanes, as a flipped bit would, and returns the alarm's cause after one more batch.
-func signAfterFault(t *testing.T, spoiled ...int) error {
+func signAfterFault(t *testing.T, vector bool, spoiled ...int) error {
 	random, w, alarm := stream(0), newWorkspace([32]byte{}), new(Alarm)
 	key, hashes := randomKey(t, random), randomHashes(random, len(initialState[0]))
-	s := NewSigner(key, true, alarm)
+	s := NewSigner(key, vector, alarm)
 	s.sign(w, hashes)
 
 	sound := initialState
@@ -46,14 +46,16 @@ func signAfterFault(t *testing.T, spoiled ...int) error {
 
 func TestAFaultInDerivingNoncesReleasesNoSignature(t *testing.T) {
 	needLanes(t)
-	var every []int
-	for lane := range initialState[0] {
-		if every = append(every, lane); signAfterFault(t, lane) == nil {
-			t.Errorf("a fault in lane %d raised no alarm", lane)
+	for _, vector := range []bool{false, true} {
+		var every []int
+		for lane := range initialState[0] {
+			if every = append(every, lane); signAfterFault(t, vector, lane) == nil {
+				t.Errorf("vector %v: a fault in lane %d raised no alarm", vector, lane)
+			}
 		}
-	}
-	if cause := signAfterFault(t, every...); !errors.Is(cause, errNonce) {
-		t.Errorf("after a fault in every lane, the alarm says %v", cause)
+		if cause := signAfterFault(t, vector, every...); !errors.Is(cause, errNonce) {
+			t.Errorf("vector %v: after a fault in every lane, the alarm says %v", vector, cause)
+		}
 	}
 }
 

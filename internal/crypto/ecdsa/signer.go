@@ -3,9 +3,10 @@
 // Every signature is the very one that libsecp256k1 makes, with RFC 6979's nonce and a low s. There
 // are three ways to get it:
 //
-//   - By default the library signs, with nonces from dcrd's library, which derives them sooner.
-//   - Vector signing derives the nonces in lanes (nonces.go), and has package lanes compute nonce * G from a
-//     blinded nonce (vector.go). The library does all other arithmetic on them and the key (library.c).
+//   - By default the library signs. It is handed the nonces, since its own SHA-256 is slow: they are derived in
+//     lanes (nonces.go), or by dcrd's library if they are few or the processor has no AVX2.
+//   - Vector signing also has package lanes compute nonce * G from a blinded nonce (vector.go).
+//     The library does all other arithmetic on the nonces and the key (library.c).
 //   - Once the [Alarm] is raised, the library does everything.
 //
 // The checks matter more than usual, because nonces are deterministic and a signer may sign a hash
@@ -140,17 +141,18 @@ func (s *Signer) signChecked(w *workspace, sign method, dst []bitcoin.Signature,
 }
 
 func (*Signer) byDefault(w *workspace, sigs []bitcoin.Signature, _ []scalar) error {
-	w.deriveByDcrd(len(sigs))
-	if !w.libraryFor(len(sigs)).signWith(sigs, &w.key, w.hashes[:], w.nonces[:]) {
+	switch {
+	case !w.deriveNonces(len(sigs)):
+		return errNonce
+	case !w.libraryFor(len(sigs)).signWith(sigs, &w.key, w.hashes[:], w.nonces[:]):
 		return errRefused
 	}
 	return nil
 }
 
 func (s *Signer) byLanes(w *workspace, sigs []bitcoin.Signature, hashes []scalar) error {
-	w.deriveInLanes(len(sigs))
 	switch {
-	case !w.nonceAgrees(len(sigs)):
+	case !w.deriveNonces(len(sigs)):
 		return errNonce
 	case !w.multiplyNonces(len(sigs)) || !w.finishSignatures(sigs):
 		return errRefused
