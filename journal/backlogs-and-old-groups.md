@@ -56,7 +56,7 @@ So free signing, markers and hashes would give only 1.14 times the rate (compute
 | change | gain by itself |
 |---|---|
 | **Flights are fetched together** before their txids and receipts are hashed. | Over the lanes' signing, naming fell from 0.26 to 0.14, and confirmations from 0.32 to 0.24. That is 1% of a signer. |
-| Markers from a table of 26 rows, in variable time, in place of the comb's 37 (`experiments/variants/wide-table-for-markers.patch`) | None: 0.78 of the time of the nonces' comb, against 0.77. Not kept. |
+| Markers from a table of 26 rows, in variable time, in place of the comb's 37 | None: 0.78 of the time of the nonces' comb, against 0.77. Not kept then, but [it gains without IFMA](around-the-signature.md). |
 
 **Wrong guess.** We counted additions. But the table's 832 KiB don't stay in the cache beside the plan, and fetching its entries cost what the additions saved.
 

@@ -1,7 +1,6 @@
 package bitcoin
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -116,18 +115,31 @@ func tweaked(tweak *fr.Element) (sum curve.G1Jac) {
 	return sum
 }
 
-var combs = sync.Pool{New: func() any { return new(lanes.Comb) }}
+// lanesMultiples is the lanes' own table of the generator, in 832 KiB.
+var lanesMultiples = sync.OnceValue(func() *lanes.Table {
+	_, g := curve.Generators()
+	return lanes.NewTable(g, 10, func() {})
+})
+
+// adder is the working memory of [tweakInLanes].
+type adder struct {
+	lanes.Sums // first, so that it is aligned
+	digits     [lanes.MaxBatch]lanes.Digits
+	sums       [lanes.MaxBatch]lanes.Affine
+}
+
+var adders = sync.Pool{New: func() any { return new(adder) }}
 
 // tweakInLanes returns nil unless the library agrees with the results.
 func tweakInLanes(tweaks []fr.Element) []curve.G1Affine {
-	comb, root, biasBytes := combs.Get().(*lanes.Comb), rootPoint(), lanes.CombBias()
-	defer combs.Put(comb)
-	bias := new(fr.Element).SetBytes(biasBytes[:])
-	scalars, sums, points := make([][32]byte, len(tweaks)), make([]lanes.Affine, len(tweaks)), make([]curve.G1Affine, len(tweaks))
+	a, root, table := adders.Get().(*adder), rootPoint(), lanesMultiples()
+	defer adders.Put(a)
+	digits, sums, points := a.digits[:len(tweaks)], a.sums[:len(tweaks)], make([]curve.G1Affine, len(tweaks))
 	for i := range tweaks {
-		scalars[i] = new(fr.Element).Add(&tweaks[i], bias).Bytes()
+		words := tweaks[i].Bits()
+		digits[i] = table.Digits(&words)
 	}
-	comb.Multiply(sums, &lanes.Affine{X: root.X.Bytes(), Y: root.Y.Bytes()}, scalars, rand.NewChaCha8([32]byte{}))
+	a.Add(sums, &lanes.Affine{X: root.X.Bytes(), Y: root.Y.Bytes()}, table, digits)
 	for i := range sums {
 		points[i].X.SetBytes(sums[i].X[:])
 		points[i].Y.SetBytes(sums[i].Y[:])

@@ -64,11 +64,7 @@ func (c *Comb) Multiply(dst []Affine, start *Affine, scalars [][32]byte, random 
 		pick(&c.termX[0], &c.termY[0], &c.digits[0][i/digitsPerWord], &rows[i], &prime[1], n)
 		c.add(n)
 	}
-	c.toAffine(n)
-	for i := range scalars {
-		c.x.get(i).canonical().put(&dst[i].X)
-		c.y.get(i).canonical().put(&dst[i].Y)
-	}
+	c.toAffine(dst[:len(scalars)])
 	for _, b := range [...]*batch{&c.digits, &c.x, &c.y, &c.zz, &c.zzz, &c.termX, &c.termY, &c.t, &c.u} {
 		clear(b[:n])
 	}

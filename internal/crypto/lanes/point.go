@@ -35,12 +35,17 @@ func (a *accumulator) add(n int) {
 	sub(y, t, y, &prime[2], n) // new y = dy (x dx² - new x) - y dx³ < 3.1p
 }
 
-// toAffine leaves the points' own coordinates in x and y, as products, and spoils the rest.
-func (a *accumulator) toAffine(n int) {
+// toAffine writes the first points' own coordinates, and spoils a.
+func (a *accumulator) toAffine(dst []Affine) {
+	n := vecsFor(len(dst))
 	x, y, zz, zzz := &a.x[0], &a.y[0], &a.zz[0], &a.zzz[0]
 	a.zzz.invert(n, &a.t)
 	mul(y, y, zzz, n)
 	mul(zz, zz, zzz, n) // 1/z
 	sqr(zz, zz, n)
 	mul(x, x, zz, n)
+	for i := range dst {
+		a.x.get(i).canonical().put(&dst[i].X)
+		a.y.get(i).canonical().put(&dst[i].Y)
+	}
 }

@@ -62,14 +62,50 @@ func (s *Sums) Prove(claims []Claim) {
 	clear(s.steps[:]) // they would keep the tables alive
 }
 
-// find looks up one row of one multiple. Spare lanes repeat the first sum.
+// Add sets dst[i] to start plus the multiple of the table's point that digits[i] stands for. There are 1 to MaxBatch.
+// If a partial sum has the same x as the next term, every eighth result comes out as (0, 0), which is not on the curve.
+func (s *Sums) Add(dst []Affine, start *Affine, table *Table, digits []Digits) {
+	n, rows := vecsFor(len(digits)), Rows(table.Width)
+	s.x.fill(n, split(WordsOf(&start.X)))
+	s.y.fill(n, split(WordsOf(&start.Y)))
+	s.zz.fill(n, limbs{1})
+	s.zzz.fill(n, limbs{1})
+
+	s.steps[0].findIn(table, digits, 0)
+	for row := range rows {
+		now, next := &s.steps[row%2], &s.steps[(row+1)%2]
+		if row+1 < rows {
+			next.findIn(table, digits, row+1)
+		}
+		gather(&s.termX[0], &s.termY[0], &now.entries[0], &next.entries[0], &now.negate[0], &prime[1], n)
+		s.add(n)
+	}
+	s.toAffine(dst[:len(digits)])
+	clear(s.steps[:])
+}
+
+// find looks up one row of one multiple.
 func (t *terms) find(claims []Claim, multiple, row int) {
 	at := claims[0].Multiples[multiple].Table.Row(row)
 	for i := range claims {
 		m := &claims[i].Multiples[multiple]
 		t.entries[i], t.negate[i] = m.Table.Term(&m.Digits, at)
 	}
-	for i := len(claims); i%lanes != 0; i++ {
+	t.fillSpare(len(claims))
+}
+
+// findIn looks up one row of one table.
+func (t *terms) findIn(table *Table, digits []Digits, row int) {
+	at := table.Row(row)
+	for i := range digits {
+		t.entries[i], t.negate[i] = table.Term(&digits[i], at)
+	}
+	t.fillSpare(len(digits))
+}
+
+// fillSpare has the lanes after so many sums repeat the first.
+func (t *terms) fillSpare(sums int) {
+	for i := sums; i%lanes != 0; i++ {
 		t.entries[i], t.negate[i] = t.entries[0], t.negate[0]
 	}
 }
