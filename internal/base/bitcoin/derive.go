@@ -2,9 +2,6 @@ package bitcoin
 
 import (
 	"crypto/sha256"
-	"crypto/sha512"
-	"crypto/subtle"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -61,7 +58,7 @@ type markerSource struct {
 	recent   []recentMarker     // a cache, by [Place.slot]
 }
 
-// keptBranches bounds that cache, at about 20 MB.
+// keptBranches bounds that cache, at about 70 MB.
 const keptBranches = 1 << 17
 
 type recentMarker struct {
@@ -77,9 +74,9 @@ func (p Place) slot() uint64 {
 
 // A branch is a treasury's extended key, and the marker of its index 0. It never changes.
 type branch struct {
-	tweak     fr.Element
-	chainCode [32]byte
-	key, home PublicKey
+	extendedKey
+	tweak fr.Element
+	home  PublicKey
 }
 
 // MarkerChainCode returns the chain code of the marker of the charter with this fingerprint.
@@ -251,9 +248,10 @@ func (d *markerSource) markers(places []Place, inLanes bool) []PublicKey {
 		return nil
 	}
 	branches, tweaks := d.branchesOf(places), make([]fr.Element, 0, len(places))
+	step := newStepper()
 	for i, b := range branches {
 		if places[i].Child() != 0 {
-			tweaks = append(tweaks, b.tweakOf(places[i].Child()))
+			tweaks = append(tweaks, b.tweakOf(step, places[i].Child()))
 		}
 	}
 	markers, derived := make([]PublicKey, len(places)), tweakRoot(tweaks, inLanes)
@@ -265,8 +263,8 @@ func (d *markerSource) markers(places []Place, inLanes bool) []PublicKey {
 	return markers
 }
 
-func (b *branch) tweakOf(index uint32) fr.Element {
-	tweak, _ := childOf(&b.chainCode, &b.key, index)
+func (b *branch) tweakOf(step *stepper, index uint32) fr.Element {
+	tweak, _ := step.child(&b.extendedKey, index)
 	return *tweak.Add(&tweak, &b.tweak)
 }
 
@@ -297,34 +295,19 @@ func (d *markerSource) branchesOf(places []Place) []*branch {
 // fill derives new branches, all together.
 func (d *markerSource) fill(byTreasury map[uint32]*branch) {
 	branches, tweaks := make([]*branch, 0, len(byTreasury)), make([]fr.Element, 0, len(byTreasury))
+	step := newStepper()
+	root := extendedKey{markerRoot, step.prepare(&d.chainCode)}
 	for treasury, b := range byTreasury {
-		b.tweak, b.chainCode = childOf(&d.chainCode, &markerRoot, treasury)
-		branches, tweaks = append(branches, b), append(tweaks, b.tweak)
+		tweak, chainCode := step.child(&root, treasury)
+		b.tweak, b.code = tweak, step.prepare(&chainCode)
+		branches, tweaks = append(branches, b), append(tweaks, tweak)
 	}
 	for i, key := range tweakRoot(tweaks, VectorMarkers.Load()) {
 		b := branches[i]
 		b.key = key
-		tweaks[i] = b.tweakOf(0)
+		tweaks[i] = b.tweakOf(step, 0)
 	}
 	for i, home := range tweakRoot(tweaks, VectorMarkers.Load()) {
 		branches[i].home = home
 	}
-}
-
-// childOf is a step of BIP 32 that isn't hardened. It doesn't skip a tweak beyond the curve's order, whose chance is 2^-127.
-//
-// The HMAC is spelt out, since nearly every input has another key, and crypto/hmac takes twice as long over a new one.
-func childOf(parentCode *[32]byte, parent *PublicKey, index uint32) (tweak fr.Element, chainCode [32]byte) {
-	var room [sha512.BlockSize + sha512.Size]byte
-	keyed := func(pad byte) []byte {
-		block := room[:sha512.BlockSize]
-		for i := range block {
-			block[i] = pad
-		}
-		subtle.XORBytes(block, block, parentCode[:])
-		return block
-	}
-	inner := sha512.Sum512(binary.BigEndian.AppendUint32(append(keyed(0x36), parent[:]...), index))
-	sum := sha512.Sum512(append(keyed(0x5c), inner[:]...))
-	return *tweak.SetBytes(sum[:32]), [32]byte(sum[32:])
 }
