@@ -66,7 +66,8 @@ type recentMarker struct {
 	key PublicKey
 }
 
-const recentBits = 13
+// recentBits gives four slots, of 44 bytes, to each input that a one-core signer may have between signing and assembling.
+const recentBits = 16
 
 func (p Place) slot() uint64 {
 	return (uint64(p.Treasury)<<32 | uint64(p.Index)) * 0x9e3779b97f4a7c15 >> (64 - recentBits)
