@@ -21,6 +21,7 @@ type group struct {
 	accepted  map[uint64]bool
 
 	owners    map[uint64]string        // of the templates that are not the flood's
+	ids       map[uint64]bitcoin.TxID  // of the templates whose ids the plan has
 	rejection string                   // the ledger's answer to every transaction, unless empty
 	carry     func(from int, job *Job) // takes calls to the ledger, unless nil; then they take no time
 	oversized bool                     // it rejects a forged signature for its length, before checking it
@@ -32,6 +33,7 @@ func newGroup(templates uint64) *group {
 		c := New(Config{
 			Self: self, Size: 7, Threshold: 5, Liars: 2, Workers: 1,
 			Owner: func(n uint64) (string, int) { return g.owners[n], 1 }, WasSubmitted: func(uint64) bool { return false },
+			TxID: func(n uint64) (bitcoin.TxID, bool) { id, known := g.ids[n]; return id, known },
 		}, NewRoster(7))
 		c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
 			for n := range templates {

@@ -30,7 +30,7 @@ func (c *Cosigner) Obstacle(now time.Time) (*Obstacle, time.Time) {
 	if at := e.batch.opened.Add(stuckAfter); now.Before(at) {
 		return nil, at
 	}
-	o := &Obstacle{TxID: e.template.ID()}
+	o := &Obstacle{TxID: c.txid(e)}
 	if e.have.Len() < c.Threshold {
 		o.Unsigned = e.batch.holders &^ e.have
 	} else if e.result.Verdict != ledger.Accepted {

@@ -107,6 +107,10 @@ func TestAChainAcrossQueuesReturnsInAFewCalls(t *testing.T) {
 		chain = append(chain, &bitcoin.Template{Inputs: []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{TxID: chain[n-1].ID()}}}})
 		l.parents[n], l.owners[n] = n-1, string(rune('a'+n%3))
 	}
+	l.ids = map[uint64]bitcoin.TxID{}
+	for n := uint64(0); n < length; n += 2 { // the cosigner must hash the others
+		l.ids[n] = chain[n].ID()
+	}
 	for _, c := range l.signers {
 		c.Plan(l.now, func(yield func(uint64, *bitcoin.Template) bool) {
 			for n, template := range chain {

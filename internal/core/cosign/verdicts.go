@@ -106,7 +106,7 @@ func (c *Cosigner) shown(e *entry) {
 		}
 	}
 	for family := []*entry{e}; len(family) > 0; family = family[1:] {
-		id := family[0].template.ID()
+		id := c.txid(family[0])
 		for _, child := range c.orphans[id] {
 			if !child.done {
 				child.sent = false
