@@ -115,3 +115,27 @@ func BenchmarkBesideCompactions(b *testing.B) {
 	reportTail(b, late)
 	check(b, f.Close())
 }
+
+// BenchmarkScanOfSegments reads every other run of 8 pages from a snapshot, in order, as a save does. Seven flushes
+// have changed pages all over the store.
+func BenchmarkScanOfSegments(b *testing.B) {
+	const pages, run = 1 << 18, 8
+	cache := NewCache(128<<20, 1)
+	defer cache.Close()
+	f, err := Open(b.TempDir(), Options{Cache: cache})
+	check(b, err)
+	key := func(n int) []byte { return binary.BigEndian.AppendUint32([]byte{1}, uint32(n%pages)) }
+	page := make([]byte, 400)
+	for _, stride := range []int{1, 17, 19, 23, 29, 31, 37} {
+		var batch Batch
+		for n := 0; n < pages; n += stride {
+			batch.Set(key(n), page)
+		}
+		check(b, errors.Join(f.State.Write(&batch), f.State.(*diskKV).flushIndex()))
+	}
+	frozen := f.State.Snapshot()
+	for n := 0; b.Loop(); n += 2 * run {
+		check(b, frozen.Scan(key(n), key(n+run), func(_, _ []byte) bool { return true }))
+	}
+	check(b, errors.Join(frozen.Close(), f.Close()))
+}

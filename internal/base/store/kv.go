@@ -162,7 +162,7 @@ func (s *diskKV) Sync() error {
 
 func (s *diskKV) Snapshot() Snapshot {
 	s.behind.complete()
-	frozen := &snapshot{view: view{breaker: s.breaker, volumes: s.volumes}, store: s}
+	frozen := &snapshot{view: view{breaker: s.breaker, volumes: s.volumes, frozen: true}, store: s}
 	_ = s.guard(func() error { // a failure is permanent, so the snapshot's reads report it
 		s.writing.Lock() // another goroutine may have begun the next write in steps
 		defer s.writing.Unlock()

@@ -2,6 +2,9 @@ package store
 
 import (
 	"bytes"
+	"errors"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -55,4 +58,54 @@ func TestAScanReadsNeighboursTogetherAndBlamesOnlyTheBadOne(t *testing.T) {
 	if seen, err := scan(bad+1, values); err != nil || len(seen) != values-bad-1 {
 		t.Fatalf("a scan from after the damage gave %v, %v", seen, err)
 	}
+}
+
+// A snapshot's scans share an iterator.
+func TestASnapshotsScansAreTheSameInAnyOrder(t *testing.T) {
+	t.Parallel()
+	f, err := Open("/data", small(t, vfs.NewMem()))
+	check(t, err)
+	defer func() { check(t, f.Close()) }()
+	rng, values := rand.New(rand.NewPCG(1, 1)), map[byte][]byte{}
+	change := func() {
+		var b Batch
+		from := byte(rng.IntN(230))
+		b.DeleteRange([]byte{9, from}, []byte{9, from + 20})
+		maps.DeleteFunc(values, func(n byte, _ []byte) bool { return from <= n && n < from+20 })
+		for range 40 {
+			n := byte(rng.IntN(250))
+			values[n] = noise(rng.Uint64(), 1+rng.IntN(2*MaxInline))
+			b.Set([]byte{9, n}, values[n])
+		}
+		check(t, errors.Join(f.State.Write(&b), f.State.(*diskKV).flushIndex()))
+	}
+	for range 5 {
+		change()
+	}
+	frozen, held := f.State.Snapshot(), maps.Clone(values)
+	var scan func(from, to byte, depth int)
+	scan = func(from, to byte, depth int) {
+		want := slices.DeleteFunc(slices.Sorted(maps.Keys(held)), func(n byte) bool { return n < from || n >= to })
+		var seen []byte
+		most := 1 + rng.IntN(8)
+		check(t, frozen.Scan([]byte{9, from}, []byte{9, to}, func(key, value []byte) bool {
+			if depth > 0 {
+				scan(from/2, to, depth-1)
+			}
+			if seen = append(seen, key[1]); !bytes.Equal(value, held[key[1]]) {
+				t.Errorf("key %x has another value", key)
+			}
+			return len(seen) < most
+		}))
+		if want = want[:min(most, len(want))]; !bytes.Equal(seen, want) {
+			t.Fatalf("from %d to %d it has %v, not %v", from, to, seen, want)
+		}
+	}
+	for i := range 1000 {
+		from := byte([]int{i * 7, -i * 7, rng.IntN(240), 0}[i/50%4] & 0xffff % 240)
+		if scan(from, from+7, i%20/19); i%100 == 0 {
+			change()
+		}
+	}
+	check(t, frozen.Close())
 }

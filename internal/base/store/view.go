@@ -3,6 +3,7 @@ package store
 import (
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -21,6 +22,11 @@ type view struct {
 	// keeps until the next write.
 	seeking sync.Mutex
 	seeker  *pebble.Iterator
+
+	// A save or a peer scans a snapshot's segments one by one, in order. A new iterator would find its place in each
+	// table anew, which costs more than a small segment's bytes. So a snapshot keeps that of its last scan.
+	frozen  bool
+	scanner atomic.Pointer[pebble.Iterator] // while no scan has it
 }
 
 func (v *view) Get(key []byte) (value []byte, err error) {
@@ -65,12 +71,18 @@ func (v *view) forget() {
 }
 
 // entries is like Scan for what the index itself holds.
-func (v *view) entries(from, to []byte, each func(key, entry []byte) bool) error {
-	keys, err := v.source.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-	if err != nil {
+func (v *view) entries(from, to []byte, each func(key, entry []byte) bool) (err error) {
+	keys := v.scanner.Swap(nil)
+	if keys != nil {
+		keys.SetBounds(from, to)
+	} else if keys, err = v.source.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to}); err != nil {
 		return err
 	}
-	defer release(keys)
+	defer func() {
+		if err != nil || !v.frozen || !v.scanner.CompareAndSwap(nil, keys) {
+			release(keys)
+		}
+	}()
 	for ok := keys.First(); ok; ok = keys.Next() {
 		if entry, err := keys.ValueAndErr(); err != nil || !each(keys.Key(), entry) {
 			return err
@@ -100,6 +112,9 @@ func (s *snapshot) Close() error {
 
 func (s *snapshot) free() {
 	s.forget()
+	if keys := s.scanner.Swap(nil); keys != nil {
+		release(keys)
+	}
 	release(s.source)
 	s.volumes.pins.remove(s.pin)
 }
