@@ -4,11 +4,15 @@
 // under [target]. However busy that is, each [Kind] also gets a floor of its own, so that disks don't fill
 // and peers do return. The budget is for the whole process, whatever the number of groups.
 //
-// See journal/background.md.
+// Work that payments add to must also keep up with them, and evenly: while a group has no signer to spare, it goes
+// at the pace of the one that has most on hand. So such work has a low floor, which rises as it gets late: see [Pacer.Keep].
+//
+// See journal/background.md and journal/even-upkeep.md.
 package background
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -22,7 +26,8 @@ type Kind int
 // The kinds.
 const (
 	Serving    Kind = iota // a peer that catches up. It goes first, since its return relieves the others.
-	Upkeep                 // rewriting indexes, and the archive's work
+	Upkeep                 // rewriting the filters of ids, and the archive's work
+	Compacting             // the store's index
 	Reclaiming             // volumes
 	Saving                 // a backup's state, which also keeps up by itself
 	Scrub
@@ -38,9 +43,13 @@ const (
 	maxSpare = 1.0 / 3
 )
 
-// floors are the shares that each kind always gets. At peak, upkeep needs about 2%, and reclaiming and writing 5% each. Work that
-// gets less than it needs falls behind, and then runs without a rest for a time that grows with the state.
-var floors = [kinds]float64{Serving: 1.0 / 6, Upkeep: 1.0 / 25, Reclaiming: 1.0 / 12, Saving: 1.0 / 50, Scrub: 1.0 / 500, Writing: 1.0 / 8}
+// floors are the shares that each kind always gets. At peak, compacting needs about 1.5%, and reclaiming 2.5%.
+var floors = [kinds]float64{
+	Serving: 1.0 / 6, Upkeep: 1.0 / 25, Compacting: 1.0 / 100, Reclaiming: 1.0 / 70, Saving: 1.0 / 50, Scrub: 1.0 / 500, Writing: 1.0 / 8,
+}
+
+// doubling is the lateness that doubles a floor.
+const doubling = 1.0 / 4
 
 // pressedServing replaces the floor of serving while new payments wait for the cores: see [Press].
 const pressedServing = 1.0 / 20
@@ -87,7 +96,7 @@ func (b *budget) measure(now time.Time, cpuTime func() time.Duration) {
 }
 
 // charge books a step that has just ended, and returns when the next may begin.
-func (b *budget) charge(now time.Time, kind Kind, took time.Duration, cpuTime func() time.Duration) time.Time {
+func (b *budget) charge(now time.Time, kind Kind, took time.Duration, late float64, cpuTime func() time.Duration) time.Time {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	took = min(took, maxStep)
@@ -102,7 +111,7 @@ func (b *budget) charge(now time.Time, kind Kind, took time.Duration, cpuTime fu
 		}
 		return clock.Add(time.Duration(float64(took) / (share * b.cores)))
 	}
-	share := floors[kind]
+	share := floors[kind] * math.Exp2(max(late, 0)/doubling)
 	if kind == Serving && now.Sub(b.pressedAt) < window {
 		share = pressedServing
 	}
@@ -142,13 +151,19 @@ func (p *Pacer) Charging(most time.Duration) *Pacer {
 }
 
 // Rest ends a step, which should take about a millisecond, and waits until the next may begin.
-func (p *Pacer) Rest() {
+func (p *Pacer) Rest() { p.Keep(0) }
+
+// Keep is Rest for work that has an allowance, such as some growth of the store. late is the part of the allowance that
+// is used up, less the part of the work that is done. The work's share settles at what it needs to get no later.
+func (p *Pacer) Keep(late float64) {
 	now := time.Now()
-	if rest := process.charge(now, p.kind, min(now.Sub(p.began), p.most), cpu.Process).Sub(now); rest >= minRest {
+	if rest := process.charge(now, p.kind, min(now.Sub(p.began), p.most), late, cpu.Process).Sub(now); rest >= minRest {
 		select {
 		case <-time.After(rest):
 		case <-p.stop:
 		}
+	} else if late > 0 {
+		runtime.Gosched()
 	}
 	p.began = time.Now()
 }

@@ -40,7 +40,8 @@ type diskKV struct {
 
 	writing sync.Mutex
 	behind  behind
-	filling atomic.Bool // the batch that began the last volume did: see [Batch.Fills]
+	grown   atomic.Uint64 // by the owner's writes, in bytes
+	filling atomic.Bool   // the batch that began the last volume did: see [Batch.Fills]
 
 	closing sync.Once
 	closed  error
@@ -114,6 +115,7 @@ func (s *diskKV) lockAndWrite(b *Batch, rest func()) error {
 	return s.guard(func() error {
 		s.writing.Lock()
 		defer s.writing.Unlock()
+		s.grown.Add(uint64(b.Len()))
 		return s.write(b, rest)
 	})
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// The index is surveyed each time the store has grown by one part in this many. See [Options] for tight.
 	surveyShare, tightSurveyShare = 4, 8
+	// A survey and the moves that follow it are spread over a growth of one part in this many.
+	passShare = 8
 	// A step reads this many keys or moves this many bytes, which takes about a millisecond.
 	stepKeys, stepBytes = 4096, 256 << 10
 )
@@ -24,9 +26,21 @@ const (
 type reclaimer struct {
 	chore
 	chooser
-	surveyed uint64            // the last volume at the last survey
-	between  uint64            // how many more the next waits for, by the store's size when it was last added up
+	surveyed uint64 // the last volume at the last survey
+	between  uint64 // how many more the next waits for, by the store's size when it was last added up
+	pass     pass
 	emptied  map[uint64]uint64 // volumes that only readers hold: the batch since which each is empty
+}
+
+// A pass is a survey and its moves. Those don't count as growth, or a large pass would hurry itself.
+type pass struct {
+	from, allowance uint64 // of [diskKV.grown]
+	moved, toMove   uint64 // bytes; none during the survey
+}
+
+// late is for [background.Pacer.Keep].
+func (p *pass) late(grown uint64) float64 {
+	return float64(grown-p.from)/float64(max(p.allowance, 1)) - partOf(p.moved, p.toMove)
 }
 
 // reclaimSoon is called under the breaker's guard.
@@ -51,12 +65,12 @@ func (s *diskKV) reclaim() (err error) {
 			err = s.guard(func() error { return s.db.Set([]byte(keySurveyed), stamp(s.reclaimer.surveyed), pebble.NoSync) })
 		}
 	}(s.reclaimer.surveyed)
-	sparse, inUse, err := s.survey()
+	sparse, err := s.survey()
 	if err != nil || len(sparse) == 0 {
 		return err
 	}
 	defer func() { s.reclaimer.between = 0 }() // the store has shrunk
-	if inUse {
+	if s.reclaimer.pass.toMove > 0 {
 		err = s.evacuate(sparse)
 	}
 	if err != nil {
@@ -65,29 +79,29 @@ func (s *diskKV) reclaim() (err error) {
 	return s.guard(func() error { return s.unlist(sparse) })
 }
 
-// survey returns the volumes that are worth freeing, if it is time to look, and whether they hold any value.
-func (s *diskKV) survey() (sparse map[uint64]bool, inUse bool, err error) {
+// survey returns the volumes that are worth freeing, if it is time to look.
+func (s *diskKV) survey() (sparse map[uint64]bool, err error) {
 	var sizes map[uint64]uint64
 	err = s.guard(func() (err error) {
 		sizes, err = s.dueVolumes()
 		return err
 	})
 	if err != nil || len(sizes) == 0 {
-		return nil, false, err
+		return nil, err
 	}
 	used := map[uint64]uint64{}
 	err = s.walk(func(key []byte, p pointer) bool {
-		used[uint64(p.volume)] += uint64(len(key)) + uint64(p.size)
+		used[uint64(p.volume)] += p.use(key)
 		return true
 	}, func() error { return nil })
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	sparse = s.reclaimer.choose(usage{sizes, used})
 	for number := range sparse {
-		inUse = inUse || used[number] > 0
+		s.reclaimer.pass.toMove += used[number]
 	}
-	return sparse, inUse, nil
+	return sparse, nil
 }
 
 // overdue reports whether the store has grown enough for another survey.
@@ -114,11 +128,11 @@ func (s *diskKV) dueVolumes() (map[uint64]uint64, error) {
 		return nil, err
 	}
 	s.reclaimer.surveyed = s.volumes.end().volume
+	s.reclaimer.pass = pass{from: s.grown.Load(), allowance: max(total/passShare, s.volumes.size)}
 	return sizes, nil
 }
 
 // walk visits the index's pointers in steps. A step ends early if visit returns false, and then finish runs.
-// It rests between steps, unless the next survey is overdue by more than a volume.
 func (s *diskKV) walk(visit func(key []byte, p pointer) bool, finish func() error) error {
 	pacer := background.Begin(background.Reclaiming, s.stopping)
 	var from []byte
@@ -139,9 +153,12 @@ func (s *diskKV) walk(visit func(key []byte, p pointer) bool, finish func() erro
 		if err != nil || !more {
 			return err
 		}
-		pacer.RestUnless(s.volumes.end().volume-s.reclaimer.surveyed > s.reclaimer.between+1)
+		pacer.Keep(s.reclaimer.pass.late(s.grown.Load()))
 	}
 }
+
+// use returns how much of its volume a key's value takes.
+func (p pointer) use(key []byte) uint64 { return uint64(len(key)) + uint64(p.size) }
 
 // move is a value that is to be written again.
 type move struct {
@@ -157,6 +174,7 @@ func (s *diskKV) evacuate(sparse map[uint64]bool) error {
 	return s.walk(func(key []byte, p pointer) bool {
 		if sparse[uint64(p.volume)] {
 			moves, size = append(moves, move{bytes.Clone(key), p}), size+int(p.size)
+			s.reclaimer.pass.moved += p.use(key)
 		}
 		return size < stepBytes
 	}, func() error {

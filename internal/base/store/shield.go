@@ -3,7 +3,6 @@ package store
 import (
 	"io"
 	"strings"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,7 +20,7 @@ type shield struct {
 	breaker *breaker
 	// beforeTable makes durable whatever the next table may point to.
 	beforeTable func() error
-	flushes     *atomic.Int64 // tables flushed since level 0 was last taken for a compaction
+	cycle       *cycle // nil if compactions never rest
 }
 
 // change runs a step that changes the disk, unless the breaker has tripped. It always returns nil.

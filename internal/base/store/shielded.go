@@ -2,7 +2,6 @@ package store
 
 import (
 	"log/slog"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,8 +13,6 @@ import (
 func Shield(options *pebble.Options, fs vfs.FS) (failure func() error) {
 	b := newBreaker()
 	own := pebbleOptions(Options{FS: fs, Cache: new(Cache), Log: slog.New(slog.DiscardHandler)}, b, nil)
-	hurried := new(atomic.Int64) // its compactions never rest
-	hurried.Store(flushesInCompaction)
-	options.FS, options.Logger, options.EventListener = shield{fs, b, func() error { return nil }, hurried}, own.Logger, own.EventListener
+	options.FS, options.Logger, options.EventListener = shield{fs, b, func() error { return nil }, nil}, own.Logger, own.EventListener
 	return b.err
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"io"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,26 +19,27 @@ type tableFile struct {
 
 func (s shield) newTableFile(file vfs.File, category vfs.DiskWriteCategory) *tableFile {
 	var out io.Writer = file
-	switch category {
-	case "pebble-compaction":
-		out = &pacedWriter{file, background.Begin(background.Upkeep, s.breaker.stopping), s.flushes}
-	case "pebble-memtable-flush":
-		s.flushes.Add(1)
+	switch {
+	case s.cycle == nil:
+	case category == "pebble-compaction":
+		out = &pacedWriter{file, background.Begin(background.Compacting, s.breaker.stopping), s.cycle}
+	case category == "pebble-memtable-flush":
+		s.cycle.flushes.Add(1)
 	}
 	return &tableFile{file, bufio.NewWriterSize(out, 256<<10)}
 }
 
-// pacedWriter spreads a compaction out, which would otherwise fill a core for half a second. It hurries
-// once half of the next one's work has gathered, since every read pays for that.
+// pacedWriter spreads a compaction out, which would otherwise fill a core for half a second.
 type pacedWriter struct {
 	io.Writer
-	pacer   *background.Pacer
-	flushes *atomic.Int64
+	pacer *background.Pacer
+	cycle *cycle
 }
 
 func (w *pacedWriter) Write(p []byte) (int, error) {
 	n, err := w.Writer.Write(p)
-	w.pacer.RestUnless(w.flushes.Load() > flushesInCompaction/2)
+	w.cycle.written.Add(int64(n))
+	w.pacer.Keep(w.cycle.late())
 	return n, err
 }
 

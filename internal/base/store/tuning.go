@@ -50,12 +50,10 @@ func (c *Cache) Close() {
 	c.blocks.Unref()
 }
 
-const flushesInCompaction = 8
-
 func pebbleOptions(o Options, b *breaker, beforeTable func() error) *pebble.Options {
-	flushes := new(atomic.Int64)
+	compactions := new(cycle)
 	options := &pebble.Options{
-		FS:        shield{o.FS, b, beforeTable, flushes},
+		FS:        shield{o.FS, b, beforeTable, compactions},
 		Cache:     o.Cache.blocks,
 		FileCache: o.Cache.tables,
 		Merger:    tallyMerger,
@@ -76,7 +74,7 @@ func pebbleOptions(o Options, b *breaker, beforeTable func() error) *pebble.Opti
 		EventListener: &pebble.EventListener{
 			CompactionBegin: func(info pebble.CompactionInfo) {
 				if len(info.Input) > 0 && info.Input[0].Level == 0 {
-					flushes.Store(0)
+					compactions.begin(info.Input)
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = b.trip(damage("%s: %v", info.Path, info.Details)) },
