@@ -19,8 +19,9 @@ const (
 	maxFresh = request.BulkBatch - 1
 	// From this wait on, the treasuries with the most calls give way.
 	giveWayAfter = 2 * backedUpAfter
-	// A call that has waited so long is part of a backlog, however quiet its treasury is.
-	staleAfter = time.Second
+	// A call that has waited so long was made in an outage, and is part of its backlog however quiet its treasury is. One
+	// that is made as the group returns can wait for half of that.
+	staleAfter = 3 * time.Second
 )
 
 // stock is the calls of the backlog's batcher that have yet to join its queue. The book's lock guards it.
@@ -131,8 +132,9 @@ func (l *batcher) fallBehind(c *call) {
 	l.backlog.push(c.queuedAt, c)
 }
 
-// thin passes treasuries to the backlog if the shared batcher is backed up: those with a stale call, and the busiest, which
-// have a third of its queue. None is among the busiest with a single call, or in a queue that one batch can take.
+// thin passes treasuries to the backlog if the shared batcher is backed up: those that are late, and the busiest, which have a
+// third of its queue. None is among the busiest in a queue that one batch can take, or until its calls together have waited
+// as long as a stale one. So however the queue is made up, a quiet treasury's new calls stay.
 func (l *batcher) thin(now time.Time) {
 	if l.backlog == nil || len(l.queue) == 0 || now.Sub(l.queue[0].queuedAt) < giveWayAfter || now.Sub(l.thinned) < giveWayAfter {
 		return
@@ -145,10 +147,11 @@ func (l *batcher) thin(now time.Time) {
 	slices.Sort(loads)
 	busy := math.MaxInt
 	if len(loads) > maxBatch {
-		busy = max(loads[len(loads)*2/3], 2)
+		busy = loads[len(loads)*2/3]
 	}
 	l.queue = slices.DeleteFunc(l.queue, func(c *call) bool {
-		behind := c.flow.unanswered >= busy || len(c.flow.stocked) > 0 || c.stale(now)
+		load := c.flow.unanswered
+		behind := c.late(now) || load >= busy && time.Duration(load)*now.Sub(c.queuedAt) >= staleAfter
 		if behind && c.open() {
 			l.fallBehind(c)
 		}
@@ -156,19 +159,21 @@ func (l *batcher) thin(now time.Time) {
 	})
 }
 
-// shedStale passes a batch's stale calls to the backlog, if it is the shared batcher's and must look for a signer again. New
+// shedLate passes a batch's late calls to the backlog, if it is the shared batcher's and must look for a signer again. New
 // calls would wait behind them, in the line or at that signer.
-func (b *batch) shedStale(now time.Time) {
+func (b *batch) shedLate(now time.Time) {
 	failed := b.failed.Swap(false)
 	if !failed && !b.ticket.waiting {
 		return
 	}
 	for _, c := range b.calls {
-		if b.holds(c) && c.batcher.backlog != nil && c.stale(now) {
+		if b.holds(c) && c.batcher.backlog != nil && c.late(now) {
 			c.batcher.fallBehind(c)
 		}
 	}
 }
 
-// stale is the same for all calls that were sent together.
-func (c *call) stale(now time.Time) bool { return now.Sub(c.queuedAt) >= staleAfter }
+// late reports whether a call is stale, or its treasury has fallen behind. It is the same for a treasury's calls that were sent together.
+func (c *call) late(now time.Time) bool {
+	return len(c.flow.stocked) > 0 || now.Sub(c.queuedAt) >= staleAfter
+}

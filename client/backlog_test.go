@@ -99,15 +99,81 @@ func TestAStaleCallWhoseTryFailsIsNotSentAgainAsNewWork(t *testing.T) {
 	var b batch
 	b.add(stale)
 	b.add(recent)
-	b.shedStale(now)
+	b.shedLate(now)
 	if !b.holds(stale) {
 		t.Fatal("a call left a batch that a signer has")
 	}
 	b.failed.Store(true)
-	b.shedStale(now)
+	b.shedLate(now)
 	if stale.batcher != l.backlog || !b.holds(recent) {
 		t.Errorf("the batch holds the stale call: %v, and the recent one: %v", b.holds(stale), b.holds(recent))
 	}
+}
+
+// Across regions a group needs over a second from its return to its first answer, and the queue is still full of others' calls.
+func TestAQuietTreasurysCallsStayNewWorkWhileTheGroupReturns(t *testing.T) {
+	l, back := &batcher{backlog: &batcher{stock: new(stock)}}, time.Now()
+	for range 3 * maxBatch {
+		l.push(back.Add(-time.Second), &call{flow: new(flow), batcher: l})
+	}
+	quiet := new(flow)
+	var b batch
+	for _, at := range []time.Time{back, back.Add(time.Second)} {
+		l.push(at, &call{flow: quiet, batcher: l})
+	}
+	now := back.Add(1400 * time.Millisecond)
+	l.thin(now)
+	for _, c := range l.queue {
+		b.add(c)
+	}
+	b.failed.Store(true)
+	b.shedLate(now)
+	if len(quiet.stocked) > 0 {
+		t.Errorf("%d of its calls have joined the backlog", len(quiet.stocked))
+	}
+}
+
+func TestACallWhoseTryFailsFollowsItsTreasuryIntoTheBacklog(t *testing.T) {
+	l, now, f := &batcher{backlog: &batcher{stock: new(stock)}}, time.Now(), new(flow)
+	c := &call{flow: f, batcher: l}
+	l.push(now, c)
+	l.backlog.push(now, &call{flow: f, batcher: l.backlog})
+	var b batch
+	b.add(c)
+	b.failed.Store(true)
+	if b.shedLate(now); c.batcher != l.backlog {
+		t.Error("it is sent again as new work")
+	}
+}
+
+func TestNewWorkIsOfferedToASignerWithNoQuorumAndTheOutagesCallsTakeNoRoom(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		r, k, full := w.client.router, &kind{knocks: true}, &Error{Code: CodeOverloaded}
+		var held []func(error)
+		for range 10 {
+			held = append(held, r.begin(0, k, 1))
+		}
+		held[0](full)
+		time.Sleep(2 * time.Second)
+		r.begin(0, k, 1)(&Error{Code: request.CodeNoQuorum})
+		r.begin(1, k, 1)(&Error{Code: CodeUnavailable})
+		time.Sleep(defaultRest)
+		if _, ok := r.knock(new(kind)); ok {
+			w.Error("a backlog's batch is offered")
+		}
+		if signer, ok := r.knock(k); !ok || signer != 0 {
+			w.Fatal("the signer with no quorum gets no batch")
+		}
+		if signer, ok := r.knock(k); ok {
+			w.Errorf("signer %d gets another at once", signer)
+		}
+		time.Sleep(defaultRest)
+		r.begin(0, k, 1)(nil)
+		held[1](full)
+		if _, ok := r.pick(k, ^signerSet(1), leastBusy); !ok {
+			w.Error("the signer is back, and has no room for new work")
+		}
+	})
 }
 
 func TestACallThatAnOutageHeldUpDoesNotCountAgainstASignerThatAnswersAgain(t *testing.T) {

@@ -27,7 +27,7 @@ type batch struct {
 	kind    *kind
 
 	evictions int         // guarded by the book's lock
-	failed    atomic.Bool // a try has failed since [batch.shedStale] last looked
+	failed    atomic.Bool // a try has failed since [batch.shedLate] last looked
 }
 
 // signed is a batch as it is sent.
@@ -110,7 +110,7 @@ func (b *batch) need() (need int) {
 	defer b.c.book.mu.Unlock()
 	var open []*call
 	now, after := time.Now(), 0
-	b.shedStale(now)
+	b.shedLate(now)
 	if b.ticket.waiting {
 		after = b.ticket.callsAfter()
 	}

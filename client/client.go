@@ -210,7 +210,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.anyBatcher = c.startBatcher(&batcher{signer: anySigner}, size)
 	backlog := c.startBatcher(&batcher{signer: anySigner, shared: true, stock: new(stock)}, size)
-	c.sharedBatcher = c.startBatcher(&batcher{signer: anySigner, shared: true, backlog: backlog}, min(size, maxFresh))
+	c.sharedBatcher = c.startBatcher(&batcher{signer: anySigner, shared: true, backlog: backlog, kind: kind{knocks: true}}, min(size, maxFresh))
 	c.book.startLane = func() *batcher { return c.startBatcher(&batcher{signer: anySigner, lane: true}, size) }
 	for i := range c.signers() {
 		c.viaBatcher = append(c.viaBatcher, c.startBatcher(&batcher{signer: i}, size))

@@ -168,6 +168,9 @@ func (s *consultation[T]) pick(prefer preference) (signer int, ok bool) {
 		if !ok && s.failed != 0 {
 			signer, ok = s.c.router.pick(s.kind, s.busy|s.answered, prefer)
 		}
+		if !ok && inLine {
+			signer, ok = s.c.router.knock(s.kind)
+		}
 	}
 	if inLine {
 		s.ticket.wait(!ok)

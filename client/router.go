@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 )
 
@@ -49,6 +50,7 @@ func (s signerSet) with(i int) signerSet { return s | 1<<i }
 type kind struct {
 	rooms  [charter.MaxSize]room
 	fullAt time.Time // when a signer last turned a call away
+	knocks bool      // see [router.knock]
 }
 
 // router decides which signer to ask, from how quickly each has answered lately.
@@ -80,6 +82,7 @@ type standing struct {
 	answered  time.Time     // when the latest call that succeeded began
 	ordered   time.Time     // when it last answered a batch
 	down      bool          // until a probe or a batch succeeds
+	stalled   time.Time     // when it said that it had no quorum, if that is the last reason for which it was down
 	probing   time.Time     // when the probe in progress began; zero if there is none
 	shunUntil time.Time
 	nextProbe time.Time
@@ -299,8 +302,7 @@ func (r *router) begin(signer int, k *kind, weight int) (end func(error)) {
 		room.calls--
 		now := time.Now()
 		if err != nil {
-			// After an outage, the calls that it held up time out while newer ones get through.
-			if e, _ := errors.AsType[*Error](err); e == nil || e.Code != CodeTimeout || began.After(s.ordered) {
+			if !s.outdated(began, err) {
 				r.note(signer, k, now, err)
 			}
 			return
@@ -346,8 +348,11 @@ func (r *router) note(signer int, k *kind, now time.Time, err error) {
 	room.restUntil = now.Add(rest)
 	if e.Code == CodeOverloaded {
 		room.withheld, k.fullAt = maxCalls-max(1, room.calls/2), now
-	} else {
-		s.down, s.nextProbe = true, now.Add(rest)
+		return
+	}
+	s.down, s.nextProbe, s.stalled = true, now.Add(rest), time.Time{}
+	if e.Code == request.CodeNoQuorum {
+		s.stalled = now
 	}
 }
 
