@@ -2,69 +2,80 @@ package bitcoin
 
 import (
 	"crypto/sha512"
-	"encoding"
+	"crypto/subtle"
 	"encoding/binary"
-	"hash"
+	"math/rand/v2"
 
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+
+	"quorate/internal/crypto/lanes"
+	"quorate/internal/crypto/shalanes"
 )
 
-// extendedKey is a public key of BIP 32 with its chain code.
-type extendedKey struct {
-	key  PublicKey
-	code preparedCode
+// A step leads from a treasury's branch to one of its addresses.
+type step struct {
+	from  *branch
+	index uint32
 }
 
-// preparedCode is a chain code as the key of an HMAC: the states that crypto/sha512 saved after the inner
-// and the outer pad. From those a step hashes two blocks, and not four.
-type preparedCode struct{ inner, outer []byte }
+// tweak returns that of the address's marker.
+func (s step) tweak() fr.Element {
+	tweak, _ := childOf(&s.from.chainCode, &s.from.key, s.index)
+	return *tweak.Add(&tweak, &s.from.tweak)
+}
 
-// stepper takes steps of BIP 32 that aren't hardened, for one goroutine at a time.
+func tweaksByLibrary(steps []step) []fr.Element {
+	tweaks := make([]fr.Element, len(steps))
+	for i, s := range steps {
+		tweaks[i] = s.tweak()
+	}
+	return tweaks
+}
+
+// tweaksInLanes is only for inputs, since the library hashes just a sample again, as with their signature hashes.
+func tweaksInLanes(steps []step) []fr.Element {
+	if !lanes.Available || len(steps) < leastForLanes {
+		return tweaksByLibrary(steps)
+	}
+	sums := make([][sha512.Size]byte, len(steps))
+	shalanes.HMAC512(sums, func(i int) (*[32]byte, [shalanes.ShortMessage]byte) {
+		return &steps[i].from.chainCode, childMessage(&steps[i].from.key, steps[i].index)
+	})
+	return sampledTweaks(steps, sums, rand.IntN(len(steps)))
+}
+
+// sampledTweaks takes the steps' HMACs, unless the library disagrees with one of them.
+func sampledTweaks(steps []step, sums [][sha512.Size]byte, sample int) []fr.Element {
+	tweaks := make([]fr.Element, len(steps))
+	for i, s := range steps {
+		tweaks[i].SetBytes(sums[i][:32]).Add(&tweaks[i], &s.from.tweak)
+	}
+	if tweaks[sample] != steps[sample].tweak() {
+		return tweaksByLibrary(steps)
+	}
+	return tweaks
+}
+
+func childMessage(parent *PublicKey, index uint32) (message [shalanes.ShortMessage]byte) {
+	binary.BigEndian.PutUint32(message[copy(message[:], parent[:]):], index)
+	return message
+}
+
+// childOf is a step of BIP 32 that isn't hardened. It doesn't skip a tweak beyond the curve's order, whose chance is 2^-127.
 //
-// The HMAC is spelt out, since nearly every input has another key, and one of crypto/hmac can't be shared among goroutines.
-type stepper struct {
-	digest savableHash
-	room   [sha512.BlockSize]byte
-}
-
-type savableHash interface {
-	hash.Hash
-	encoding.BinaryMarshaler
-	encoding.BinaryUnmarshaler
-}
-
-func newStepper() *stepper { return &stepper{digest: sha512.New().(savableHash)} }
-
-func (s *stepper) prepare(chainCode *[32]byte) preparedCode {
-	return preparedCode{s.afterPad(chainCode, 0x36), s.afterPad(chainCode, 0x5c)}
-}
-
-func (s *stepper) afterPad(chainCode *[32]byte, pad byte) []byte {
-	clear(s.room[copy(s.room[:], chainCode[:]):])
-	for i := range s.room {
-		s.room[i] ^= pad
+// The HMAC is spelt out, since nearly every address has another key, and crypto/hmac takes twice as long over a new one.
+func childOf(parentCode *[32]byte, parent *PublicKey, index uint32) (tweak fr.Element, chainCode [32]byte) {
+	var room [sha512.BlockSize + sha512.Size]byte
+	keyed := func(pad byte) []byte {
+		block := room[:sha512.BlockSize]
+		for i := range block {
+			block[i] = pad
+		}
+		subtle.XORBytes(block, block, parentCode[:])
+		return block
 	}
-	s.digest.Reset()
-	s.digest.Write(s.room[:])
-	state, err := s.digest.MarshalBinary()
-	if err != nil {
-		panic("bitcoin: SHA-512 can't save its state: " + err.Error())
-	}
-	return state
-}
-
-// child doesn't skip a tweak beyond the curve's order, whose chance is 2^-127.
-func (s *stepper) child(parent *extendedKey, index uint32) (tweak fr.Element, chainCode [32]byte) {
-	message := binary.BigEndian.AppendUint32(append(s.room[:0], parent.key[:]...), index)
-	sum := s.hashAfter(parent.code.outer, s.hashAfter(parent.code.inner, message))
+	message := childMessage(parent, index)
+	inner := sha512.Sum512(append(keyed(0x36), message[:]...))
+	sum := sha512.Sum512(append(keyed(0x5c), inner[:]...))
 	return *tweak.SetBytes(sum[:32]), [32]byte(sum[32:])
-}
-
-// hashAfter returns its result in the stepper's room.
-func (s *stepper) hashAfter(state, message []byte) []byte {
-	if err := s.digest.UnmarshalBinary(state); err != nil {
-		panic("bitcoin: SHA-512 refused its own state: " + err.Error())
-	}
-	s.digest.Write(message)
-	return s.digest.Sum(s.room[:0])
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+
+	"quorate/internal/base/prefetch"
 )
 
 // Place is one of a group's addresses. Index 0 is a treasury's home, and the zero Place is the charter's own address.
@@ -58,7 +60,7 @@ type markerSource struct {
 	recent   []recentMarker     // a cache, by [Place.slot]
 }
 
-// keptBranches bounds that cache, at about 70 MB.
+// keptBranches bounds that cache, at about 20 MB.
 const keptBranches = 1 << 17
 
 type recentMarker struct {
@@ -75,9 +77,9 @@ func (p Place) slot() uint64 {
 
 // A branch is a treasury's extended key, and the marker of its index 0. It never changes.
 type branch struct {
-	extendedKey
-	tweak fr.Element
-	home  PublicKey
+	tweak     fr.Element
+	chainCode [32]byte
+	key, home PublicKey
 }
 
 // MarkerChainCode returns the chain code of the marker of the charter with this fingerprint.
@@ -149,7 +151,8 @@ func (w *Wallet) Of(treasury uint32, addresses bool) *Wallet {
 	return &own
 }
 
-// inputScripts returns a function from the number of an input, counted through all the templates, to its witness script.
+// inputScripts returns a function from the number of an input, counted through all the templates, to its witness
+// script. That lasts until its next call.
 func (w *Wallet) inputScripts(templates ...*Template) func(input int) []byte {
 	if !slices.ContainsFunc(templates, (*Template).marked) {
 		return func(int) []byte { return w.At(0).witnessScript }
@@ -160,8 +163,9 @@ func (w *Wallet) inputScripts(templates ...*Template) func(input int) []byte {
 			places = append(places, Place{t.Treasury, in.Address})
 		}
 	}
-	scripts := w.deriver.witnessScripts(places, w.deriver.recentMarkers)
-	return func(input int) []byte { return scripts[input] }
+	d := w.deriver
+	markers, room := markersAt(places, d.recentMarkers), make([]byte, 0, d.wallets[0].markedSize())
+	return func(input int) []byte { return d.appendScript(room, places[input], &markers[input]) }
 }
 
 // marked reports whether any input lies at another address than the charter's.
@@ -193,27 +197,45 @@ func (d *Deriver) Script(at Place) []byte { return P2WSH(d.WitnessScripts([]Plac
 // WitnessScripts returns the script that locks the coins of each place. Many at once cost far less each.
 // The caller must not change them.
 func (d *Deriver) WitnessScripts(places []Place) [][]byte {
-	return d.witnessScripts(places, func(places []Place) []PublicKey { return d.markers(places, VectorMarkers.Load()) })
-}
-
-func (d *Deriver) witnessScripts(places []Place, markersOf func([]Place) []PublicKey) [][]byte {
-	marked := make([]Place, 0, len(places))
-	for _, at := range places {
-		if first := at.In(0); first != (Place{}) {
-			marked = append(marked, first)
-		}
-	}
-	scripts, markers := make([][]byte, len(places)), markersOf(marked)
-	room := make([]byte, 0, len(marked)*d.wallets[0].markedSize())
+	markers := markersAt(places, func(marked []Place) []PublicKey { return d.markers(marked, tweaksByLibrary, VectorMarkers.Load()) })
+	scripts, room := make([][]byte, len(places)), make([]byte, 0, len(places)*d.wallets[0].markedSize())
 	for i, at := range places {
-		parts := &d.wallets[at.Wallet()]
-		if scripts[i] = parts.witness; at.Treasury > 0 || !at.IsHome() {
-			start := len(room)
-			room = append(append(append(room, parts.before...), markers[0][:]...), parts.after...)
-			scripts[i], markers = slices.Clip(room[start:]), markers[1:]
-		}
+		start := len(room)
+		room = d.appendScript(room, at, &markers[i])
+		scripts[i] = slices.Clip(room[start:])
 	}
 	return scripts
+}
+
+func (p Place) hasMarker() bool { return p.Treasury > 0 || !p.IsHome() }
+
+// markersAt returns the marker of each place, in any wallet, or zero if it has none.
+func markersAt(places []Place, derive func([]Place) []PublicKey) []PublicKey {
+	marked := make([]Place, 0, len(places))
+	for _, at := range places {
+		if at.hasMarker() {
+			marked = append(marked, at.In(0))
+		}
+	}
+	derived := derive(marked)
+	if len(derived) == len(places) {
+		return derived
+	}
+	markers := make([]PublicKey, len(places))
+	for i, at := range places {
+		if at.hasMarker() {
+			markers[i], derived = derived[0], derived[1:]
+		}
+	}
+	return markers
+}
+
+func (d *Deriver) appendScript(dst []byte, at Place, marker *PublicKey) []byte {
+	parts := &d.wallets[at.Wallet()]
+	if !at.hasMarker() {
+		return append(dst, parts.witness...)
+	}
+	return append(append(append(dst, parts.before...), marker[:]...), parts.after...)
 }
 
 // recentMarkers is [markerSource.markers] for inputs. A signer that has signed one may have to assemble it too.
@@ -231,7 +253,7 @@ func (d *markerSource) recentMarkers(places []Place) []PublicKey {
 		}
 	}
 	d.mu.Unlock()
-	derived := d.markers(unknown, true)
+	derived := d.markers(unknown, tweaksInLanes, true)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i, at := range places {
@@ -244,29 +266,23 @@ func (d *markerSource) recentMarkers(places []Place) []PublicKey {
 }
 
 // markers takes the second of BIP 32's steps for all places together. Each key is the root's plus a multiple of G, its tweak.
-func (d *markerSource) markers(places []Place, inLanes bool) []PublicKey {
+func (d *markerSource) markers(places []Place, hash func([]step) []fr.Element, inLanes bool) []PublicKey {
 	if len(places) == 0 {
 		return nil
 	}
-	branches, tweaks := d.branchesOf(places), make([]fr.Element, 0, len(places))
-	step := newStepper()
+	branches, steps := d.branchesOf(places), make([]step, 0, len(places))
 	for i, b := range branches {
-		if places[i].Child() != 0 {
-			tweaks = append(tweaks, b.tweakOf(step, places[i].Child()))
+		if child := places[i].Child(); child != 0 {
+			steps = append(steps, step{b, child})
 		}
 	}
-	markers, derived := make([]PublicKey, len(places)), tweakRoot(tweaks, inLanes)
+	markers, derived := make([]PublicKey, len(places)), tweakRoot(hash(steps), inLanes)
 	for i, b := range branches {
 		if markers[i] = b.home; places[i].Child() != 0 {
 			markers[i], derived = derived[0], derived[1:]
 		}
 	}
 	return markers
-}
-
-func (b *branch) tweakOf(step *stepper, index uint32) fr.Element {
-	tweak, _ := step.child(&b.extendedKey, index)
-	return *tweak.Add(&tweak, &b.tweak)
 }
 
 // branchesOf returns the branch of each place.
@@ -276,6 +292,7 @@ func (d *markerSource) branchesOf(places []Place) []*branch {
 	defer d.mu.Unlock()
 	for i, at := range places {
 		if found[i] = d.branches[at.Treasury]; found[i] != nil {
+			prefetch.Value(found[i])
 			continue
 		}
 		if fresh[at.Treasury] == nil {
@@ -296,17 +313,14 @@ func (d *markerSource) branchesOf(places []Place) []*branch {
 // fill derives new branches, all together.
 func (d *markerSource) fill(byTreasury map[uint32]*branch) {
 	branches, tweaks := make([]*branch, 0, len(byTreasury)), make([]fr.Element, 0, len(byTreasury))
-	step := newStepper()
-	root := extendedKey{markerRoot, step.prepare(&d.chainCode)}
 	for treasury, b := range byTreasury {
-		tweak, chainCode := step.child(&root, treasury)
-		b.tweak, b.code = tweak, step.prepare(&chainCode)
-		branches, tweaks = append(branches, b), append(tweaks, tweak)
+		b.tweak, b.chainCode = childOf(&d.chainCode, &markerRoot, treasury)
+		branches, tweaks = append(branches, b), append(tweaks, b.tweak)
 	}
 	for i, key := range tweakRoot(tweaks, VectorMarkers.Load()) {
 		b := branches[i]
 		b.key = key
-		tweaks[i] = b.tweakOf(step, 0)
+		tweaks[i] = step{b, 0}.tweak()
 	}
 	for i, home := range tweakRoot(tweaks, VectorMarkers.Load()) {
 		branches[i].home = home

@@ -74,7 +74,7 @@ func TestRememberedMarkersAreThoseOfTheirPlaces(t *testing.T) {
 		for i := range places {
 			places[i] = Place{1 + rng.Uint32N(40), rng.Uint32N(40) << 20}
 		}
-		if !slices.Equal(d.recentMarkers(places), d.markers(places, false)) {
+		if !slices.Equal(d.recentMarkers(places), d.markers(places, tweaksByLibrary, false)) {
 			t.Fatal("they differ")
 		}
 	}
@@ -118,9 +118,27 @@ func TestTheLibraryNoticesAnyWrongMarkerOfABatch(t *testing.T) {
 	}
 }
 
+func TestAWrongSampleLeavesTheTweaksToTheLibrary(t *testing.T) {
+	_, d := testDeriver(t)
+	var steps []step
+	for i, b := range d.branchesOf([]Place{{1, 0}, {2, 0}, {3, 0}, {4, 0}, {5, 0}}) {
+		steps = append(steps, step{b, uint32(i)})
+	}
+	want := tweaksByLibrary(steps)
+	for sample := range steps {
+		if !slices.Equal(sampledTweaks(steps, make([][64]byte, len(steps)), sample), want) {
+			t.Errorf("wrong hashes passed sample %d", sample)
+		}
+	}
+	if !slices.Equal(tweaksInLanes(steps), want) {
+		t.Error("the lanes give other tweaks")
+	}
+}
+
 func BenchmarkDerive(b *testing.B) {
 	_, d := testDeriver(b)
-	for _, inLanes := range []bool{false, true} {
+	for i, hash := range []func([]step) []fr.Element{tweaksByLibrary, tweaksInLanes} {
+		inLanes := i > 0
 		for _, size := range []int{1, 4, 16, 256} {
 			places := make([]Place, size)
 			b.Run(fmt.Sprintf("lanes=%v/%d", inLanes, size), func(b *testing.B) {
@@ -128,7 +146,7 @@ func BenchmarkDerive(b *testing.B) {
 					for i := range places {
 						places[i], index = Place{uint32(i), index}, index+1
 					}
-					d.markers(places, inLanes)
+					d.markers(places, hash, inLanes)
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/address")
 			})

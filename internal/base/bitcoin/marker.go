@@ -69,9 +69,11 @@ func signedDigits(tweak *fr.Element) (signed [digits]int) {
 // The markers of inputs always come from the lanes. A wrong one could only give a transaction that the ledger refuses.
 var VectorMarkers atomic.Bool
 
+// leastForLanes is the least markers for which the lanes are quicker.
+const leastForLanes = 4
+
 // tweakRoot returns H + tweak * G for each tweak. All of it is public, so none need take constant time.
 func tweakRoot(tweaks []fr.Element, inLanes bool) []PublicKey {
-	const leastForLanes = 4
 	keys := make([]PublicKey, 0, len(tweaks))
 	for some := range slices.Chunk(tweaks, lanes.MaxBatch) {
 		var points []curve.G1Affine

@@ -130,8 +130,9 @@ func (w *Wallet) AssembleAll(templates []*Template, byMember func(template int) 
 }
 
 func (w *Wallet) assemble(t *Template, byMember [][]Signature, script func(input int) []byte) []byte {
+	const markerRoom = 1 + len(PublicKey{}) + 3 // with longer counts, since w's sizes may not allow for one
 	signed, sortedFor := make([][]Signature, 0, MaxKeys), (*Wallet)(nil)
-	tx := make([]byte, 0, baseSize(len(t.Inputs), t.Outputs)+len(witnessMarker)+len(t.Inputs)*w.witnessSize())
+	tx := make([]byte, 0, baseSize(len(t.Inputs), t.Outputs)+len(witnessMarker)+len(t.Inputs)*(w.witnessSize()+markerRoom))
 	b := t.body()
 	tx = b.appendLists(append(le.AppendUint32(tx, b.Version), witnessMarker...))
 	for i := range t.Inputs {

@@ -39,3 +39,19 @@ func compressAVX512(state, block *uint32)
 
 //go:noescape
 func compressAVX2(state, block *uint32)
+
+// compressLong is [Compress] for SHA-512.
+func compressLong(state *longState, block *longBlock) {
+	if available {
+		compressLongAVX512(&state[0][0], &block[0][0])
+		return
+	}
+	compressLongAVX2(&state[0][0], &block[0][0])
+	compressLongAVX2(&state[0][longLanes/2], &block[0][longLanes/2])
+}
+
+//go:noescape
+func compressLongAVX512(state, block *uint64)
+
+//go:noescape
+func compressLongAVX2(state, block *uint64)

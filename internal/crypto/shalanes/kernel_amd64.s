@@ -4023,3 +4023,2547 @@ sixteen:
 	VMOVDQU      Y7, 448(AX)
 	VZEROUPPER
 	RET
+
+DATA longConstants<>+0(SB)/8, $0x428a2f98d728ae22
+DATA longConstants<>+8(SB)/8, $0x7137449123ef65cd
+DATA longConstants<>+16(SB)/8, $0xb5c0fbcfec4d3b2f
+DATA longConstants<>+24(SB)/8, $0xe9b5dba58189dbbc
+DATA longConstants<>+32(SB)/8, $0x3956c25bf348b538
+DATA longConstants<>+40(SB)/8, $0x59f111f1b605d019
+DATA longConstants<>+48(SB)/8, $0x923f82a4af194f9b
+DATA longConstants<>+56(SB)/8, $0xab1c5ed5da6d8118
+DATA longConstants<>+64(SB)/8, $0xd807aa98a3030242
+DATA longConstants<>+72(SB)/8, $0x12835b0145706fbe
+DATA longConstants<>+80(SB)/8, $0x243185be4ee4b28c
+DATA longConstants<>+88(SB)/8, $0x550c7dc3d5ffb4e2
+DATA longConstants<>+96(SB)/8, $0x72be5d74f27b896f
+DATA longConstants<>+104(SB)/8, $0x80deb1fe3b1696b1
+DATA longConstants<>+112(SB)/8, $0x9bdc06a725c71235
+DATA longConstants<>+120(SB)/8, $0xc19bf174cf692694
+DATA longConstants<>+128(SB)/8, $0xe49b69c19ef14ad2
+DATA longConstants<>+136(SB)/8, $0xefbe4786384f25e3
+DATA longConstants<>+144(SB)/8, $0x0fc19dc68b8cd5b5
+DATA longConstants<>+152(SB)/8, $0x240ca1cc77ac9c65
+DATA longConstants<>+160(SB)/8, $0x2de92c6f592b0275
+DATA longConstants<>+168(SB)/8, $0x4a7484aa6ea6e483
+DATA longConstants<>+176(SB)/8, $0x5cb0a9dcbd41fbd4
+DATA longConstants<>+184(SB)/8, $0x76f988da831153b5
+DATA longConstants<>+192(SB)/8, $0x983e5152ee66dfab
+DATA longConstants<>+200(SB)/8, $0xa831c66d2db43210
+DATA longConstants<>+208(SB)/8, $0xb00327c898fb213f
+DATA longConstants<>+216(SB)/8, $0xbf597fc7beef0ee4
+DATA longConstants<>+224(SB)/8, $0xc6e00bf33da88fc2
+DATA longConstants<>+232(SB)/8, $0xd5a79147930aa725
+DATA longConstants<>+240(SB)/8, $0x06ca6351e003826f
+DATA longConstants<>+248(SB)/8, $0x142929670a0e6e70
+DATA longConstants<>+256(SB)/8, $0x27b70a8546d22ffc
+DATA longConstants<>+264(SB)/8, $0x2e1b21385c26c926
+DATA longConstants<>+272(SB)/8, $0x4d2c6dfc5ac42aed
+DATA longConstants<>+280(SB)/8, $0x53380d139d95b3df
+DATA longConstants<>+288(SB)/8, $0x650a73548baf63de
+DATA longConstants<>+296(SB)/8, $0x766a0abb3c77b2a8
+DATA longConstants<>+304(SB)/8, $0x81c2c92e47edaee6
+DATA longConstants<>+312(SB)/8, $0x92722c851482353b
+DATA longConstants<>+320(SB)/8, $0xa2bfe8a14cf10364
+DATA longConstants<>+328(SB)/8, $0xa81a664bbc423001
+DATA longConstants<>+336(SB)/8, $0xc24b8b70d0f89791
+DATA longConstants<>+344(SB)/8, $0xc76c51a30654be30
+DATA longConstants<>+352(SB)/8, $0xd192e819d6ef5218
+DATA longConstants<>+360(SB)/8, $0xd69906245565a910
+DATA longConstants<>+368(SB)/8, $0xf40e35855771202a
+DATA longConstants<>+376(SB)/8, $0x106aa07032bbd1b8
+DATA longConstants<>+384(SB)/8, $0x19a4c116b8d2d0c8
+DATA longConstants<>+392(SB)/8, $0x1e376c085141ab53
+DATA longConstants<>+400(SB)/8, $0x2748774cdf8eeb99
+DATA longConstants<>+408(SB)/8, $0x34b0bcb5e19b48a8
+DATA longConstants<>+416(SB)/8, $0x391c0cb3c5c95a63
+DATA longConstants<>+424(SB)/8, $0x4ed8aa4ae3418acb
+DATA longConstants<>+432(SB)/8, $0x5b9cca4f7763e373
+DATA longConstants<>+440(SB)/8, $0x682e6ff3d6b2b8a3
+DATA longConstants<>+448(SB)/8, $0x748f82ee5defb2fc
+DATA longConstants<>+456(SB)/8, $0x78a5636f43172f60
+DATA longConstants<>+464(SB)/8, $0x84c87814a1f0ab72
+DATA longConstants<>+472(SB)/8, $0x8cc702081a6439ec
+DATA longConstants<>+480(SB)/8, $0x90befffa23631e28
+DATA longConstants<>+488(SB)/8, $0xa4506cebde82bde9
+DATA longConstants<>+496(SB)/8, $0xbef9a3f7b2c67915
+DATA longConstants<>+504(SB)/8, $0xc67178f2e372532b
+DATA longConstants<>+512(SB)/8, $0xca273eceea26619c
+DATA longConstants<>+520(SB)/8, $0xd186b8c721c0c207
+DATA longConstants<>+528(SB)/8, $0xeada7dd6cde0eb1e
+DATA longConstants<>+536(SB)/8, $0xf57d4f7fee6ed178
+DATA longConstants<>+544(SB)/8, $0x06f067aa72176fba
+DATA longConstants<>+552(SB)/8, $0x0a637dc5a2c898a6
+DATA longConstants<>+560(SB)/8, $0x113f9804bef90dae
+DATA longConstants<>+568(SB)/8, $0x1b710b35131c471b
+DATA longConstants<>+576(SB)/8, $0x28db77f523047d84
+DATA longConstants<>+584(SB)/8, $0x32caab7b40c72493
+DATA longConstants<>+592(SB)/8, $0x3c9ebe0a15c9bebc
+DATA longConstants<>+600(SB)/8, $0x431d67c49c100d4c
+DATA longConstants<>+608(SB)/8, $0x4cc5d4becb3e42b6
+DATA longConstants<>+616(SB)/8, $0x597f299cfc657e2a
+DATA longConstants<>+624(SB)/8, $0x5fcb6fab3ad6faec
+DATA longConstants<>+632(SB)/8, $0x6c44198c4a475817
+GLOBL longConstants<>(SB), RODATA|NOPTR, $640
+
+// func compressLongAVX512(state *byte, block *byte)
+// Requires: AVX, AVX512F
+TEXT ·compressLongAVX512(SB), NOSPLIT, $0-16
+	MOVQ      state+0(FP), AX
+	MOVQ      block+8(FP), CX
+	VMOVDQU32 (AX), Z0
+	VMOVDQU32 64(AX), Z1
+	VMOVDQU32 128(AX), Z2
+	VMOVDQU32 192(AX), Z3
+	VMOVDQU32 256(AX), Z4
+	VMOVDQU32 320(AX), Z5
+	VMOVDQU32 384(AX), Z6
+	VMOVDQU32 448(AX), Z7
+	VMOVDQU32 (CX), Z8
+	VMOVDQU32 64(CX), Z9
+	VMOVDQU32 128(CX), Z10
+	VMOVDQU32 192(CX), Z11
+	VMOVDQU32 256(CX), Z12
+	VMOVDQU32 320(CX), Z13
+	VMOVDQU32 384(CX), Z14
+	VMOVDQU32 448(CX), Z15
+	VMOVDQU32 512(CX), Z16
+	VMOVDQU32 576(CX), Z17
+	VMOVDQU32 640(CX), Z18
+	VMOVDQU32 704(CX), Z19
+	VMOVDQU32 768(CX), Z20
+	VMOVDQU32 832(CX), Z21
+	VMOVDQU32 896(CX), Z22
+	VMOVDQU32 960(CX), Z23
+	LEAQ      longConstants<>+0(SB), CX
+	MOVQ      $0x00000004, DX
+
+sixteen:
+	VPADDQ.BCST (CX), Z7, Z7
+	VPADDQ      Z8, Z7, Z7
+	VMOVDQA32   Z4, Z24
+	VPTERNLOGD  $0xca, Z6, Z5, Z24
+	VPADDQ      Z24, Z7, Z7
+	VPRORQ      $0x0e, Z4, Z24
+	VPRORQ      $0x12, Z4, Z25
+	VPRORQ      $0x29, Z4, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z7, Z7
+	VPADDQ      Z7, Z3, Z3
+	VMOVDQA32   Z0, Z24
+	VPTERNLOGD  $0xe8, Z2, Z1, Z24
+	VPRORQ      $0x1c, Z0, Z25
+	VPRORQ      $0x22, Z0, Z26
+	VPRORQ      $0x27, Z0, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z7, Z7
+	VPRORQ      $0x01, Z9, Z24
+	VPRORQ      $0x08, Z9, Z25
+	VPSRLQ      $0x07, Z9, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z8, Z8
+	VPADDQ      Z17, Z8, Z8
+	VPRORQ      $0x13, Z22, Z24
+	VPRORQ      $0x3d, Z22, Z25
+	VPSRLQ      $0x06, Z22, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z8, Z8
+	VPADDQ.BCST 8(CX), Z6, Z6
+	VPADDQ      Z9, Z6, Z6
+	VMOVDQA32   Z3, Z24
+	VPTERNLOGD  $0xca, Z5, Z4, Z24
+	VPADDQ      Z24, Z6, Z6
+	VPRORQ      $0x0e, Z3, Z24
+	VPRORQ      $0x12, Z3, Z25
+	VPRORQ      $0x29, Z3, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z6, Z6
+	VPADDQ      Z6, Z2, Z2
+	VMOVDQA32   Z7, Z24
+	VPTERNLOGD  $0xe8, Z1, Z0, Z24
+	VPRORQ      $0x1c, Z7, Z25
+	VPRORQ      $0x22, Z7, Z26
+	VPRORQ      $0x27, Z7, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z6, Z6
+	VPRORQ      $0x01, Z10, Z24
+	VPRORQ      $0x08, Z10, Z25
+	VPSRLQ      $0x07, Z10, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z9, Z9
+	VPADDQ      Z18, Z9, Z9
+	VPRORQ      $0x13, Z23, Z24
+	VPRORQ      $0x3d, Z23, Z25
+	VPSRLQ      $0x06, Z23, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z9, Z9
+	VPADDQ.BCST 16(CX), Z5, Z5
+	VPADDQ      Z10, Z5, Z5
+	VMOVDQA32   Z2, Z24
+	VPTERNLOGD  $0xca, Z4, Z3, Z24
+	VPADDQ      Z24, Z5, Z5
+	VPRORQ      $0x0e, Z2, Z24
+	VPRORQ      $0x12, Z2, Z25
+	VPRORQ      $0x29, Z2, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z5, Z5
+	VPADDQ      Z5, Z1, Z1
+	VMOVDQA32   Z6, Z24
+	VPTERNLOGD  $0xe8, Z0, Z7, Z24
+	VPRORQ      $0x1c, Z6, Z25
+	VPRORQ      $0x22, Z6, Z26
+	VPRORQ      $0x27, Z6, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z5, Z5
+	VPRORQ      $0x01, Z11, Z24
+	VPRORQ      $0x08, Z11, Z25
+	VPSRLQ      $0x07, Z11, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z10, Z10
+	VPADDQ      Z19, Z10, Z10
+	VPRORQ      $0x13, Z8, Z24
+	VPRORQ      $0x3d, Z8, Z25
+	VPSRLQ      $0x06, Z8, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z10, Z10
+	VPADDQ.BCST 24(CX), Z4, Z4
+	VPADDQ      Z11, Z4, Z4
+	VMOVDQA32   Z1, Z24
+	VPTERNLOGD  $0xca, Z3, Z2, Z24
+	VPADDQ      Z24, Z4, Z4
+	VPRORQ      $0x0e, Z1, Z24
+	VPRORQ      $0x12, Z1, Z25
+	VPRORQ      $0x29, Z1, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z4, Z4
+	VPADDQ      Z4, Z0, Z0
+	VMOVDQA32   Z5, Z24
+	VPTERNLOGD  $0xe8, Z7, Z6, Z24
+	VPRORQ      $0x1c, Z5, Z25
+	VPRORQ      $0x22, Z5, Z26
+	VPRORQ      $0x27, Z5, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z4, Z4
+	VPRORQ      $0x01, Z12, Z24
+	VPRORQ      $0x08, Z12, Z25
+	VPSRLQ      $0x07, Z12, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z11, Z11
+	VPADDQ      Z20, Z11, Z11
+	VPRORQ      $0x13, Z9, Z24
+	VPRORQ      $0x3d, Z9, Z25
+	VPSRLQ      $0x06, Z9, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z11, Z11
+	VPADDQ.BCST 32(CX), Z3, Z3
+	VPADDQ      Z12, Z3, Z3
+	VMOVDQA32   Z0, Z24
+	VPTERNLOGD  $0xca, Z2, Z1, Z24
+	VPADDQ      Z24, Z3, Z3
+	VPRORQ      $0x0e, Z0, Z24
+	VPRORQ      $0x12, Z0, Z25
+	VPRORQ      $0x29, Z0, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z3, Z3
+	VPADDQ      Z3, Z7, Z7
+	VMOVDQA32   Z4, Z24
+	VPTERNLOGD  $0xe8, Z6, Z5, Z24
+	VPRORQ      $0x1c, Z4, Z25
+	VPRORQ      $0x22, Z4, Z26
+	VPRORQ      $0x27, Z4, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z3, Z3
+	VPRORQ      $0x01, Z13, Z24
+	VPRORQ      $0x08, Z13, Z25
+	VPSRLQ      $0x07, Z13, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z12, Z12
+	VPADDQ      Z21, Z12, Z12
+	VPRORQ      $0x13, Z10, Z24
+	VPRORQ      $0x3d, Z10, Z25
+	VPSRLQ      $0x06, Z10, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z12, Z12
+	VPADDQ.BCST 40(CX), Z2, Z2
+	VPADDQ      Z13, Z2, Z2
+	VMOVDQA32   Z7, Z24
+	VPTERNLOGD  $0xca, Z1, Z0, Z24
+	VPADDQ      Z24, Z2, Z2
+	VPRORQ      $0x0e, Z7, Z24
+	VPRORQ      $0x12, Z7, Z25
+	VPRORQ      $0x29, Z7, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z2, Z2
+	VPADDQ      Z2, Z6, Z6
+	VMOVDQA32   Z3, Z24
+	VPTERNLOGD  $0xe8, Z5, Z4, Z24
+	VPRORQ      $0x1c, Z3, Z25
+	VPRORQ      $0x22, Z3, Z26
+	VPRORQ      $0x27, Z3, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z2, Z2
+	VPRORQ      $0x01, Z14, Z24
+	VPRORQ      $0x08, Z14, Z25
+	VPSRLQ      $0x07, Z14, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z13, Z13
+	VPADDQ      Z22, Z13, Z13
+	VPRORQ      $0x13, Z11, Z24
+	VPRORQ      $0x3d, Z11, Z25
+	VPSRLQ      $0x06, Z11, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z13, Z13
+	VPADDQ.BCST 48(CX), Z1, Z1
+	VPADDQ      Z14, Z1, Z1
+	VMOVDQA32   Z6, Z24
+	VPTERNLOGD  $0xca, Z0, Z7, Z24
+	VPADDQ      Z24, Z1, Z1
+	VPRORQ      $0x0e, Z6, Z24
+	VPRORQ      $0x12, Z6, Z25
+	VPRORQ      $0x29, Z6, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z1, Z1
+	VPADDQ      Z1, Z5, Z5
+	VMOVDQA32   Z2, Z24
+	VPTERNLOGD  $0xe8, Z4, Z3, Z24
+	VPRORQ      $0x1c, Z2, Z25
+	VPRORQ      $0x22, Z2, Z26
+	VPRORQ      $0x27, Z2, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z1, Z1
+	VPRORQ      $0x01, Z15, Z24
+	VPRORQ      $0x08, Z15, Z25
+	VPSRLQ      $0x07, Z15, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z14, Z14
+	VPADDQ      Z23, Z14, Z14
+	VPRORQ      $0x13, Z12, Z24
+	VPRORQ      $0x3d, Z12, Z25
+	VPSRLQ      $0x06, Z12, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z14, Z14
+	VPADDQ.BCST 56(CX), Z0, Z0
+	VPADDQ      Z15, Z0, Z0
+	VMOVDQA32   Z5, Z24
+	VPTERNLOGD  $0xca, Z7, Z6, Z24
+	VPADDQ      Z24, Z0, Z0
+	VPRORQ      $0x0e, Z5, Z24
+	VPRORQ      $0x12, Z5, Z25
+	VPRORQ      $0x29, Z5, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z0, Z0
+	VPADDQ      Z0, Z4, Z4
+	VMOVDQA32   Z1, Z24
+	VPTERNLOGD  $0xe8, Z3, Z2, Z24
+	VPRORQ      $0x1c, Z1, Z25
+	VPRORQ      $0x22, Z1, Z26
+	VPRORQ      $0x27, Z1, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z0, Z0
+	VPRORQ      $0x01, Z16, Z24
+	VPRORQ      $0x08, Z16, Z25
+	VPSRLQ      $0x07, Z16, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z15, Z15
+	VPADDQ      Z8, Z15, Z15
+	VPRORQ      $0x13, Z13, Z24
+	VPRORQ      $0x3d, Z13, Z25
+	VPSRLQ      $0x06, Z13, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z15, Z15
+	VPADDQ.BCST 64(CX), Z7, Z7
+	VPADDQ      Z16, Z7, Z7
+	VMOVDQA32   Z4, Z24
+	VPTERNLOGD  $0xca, Z6, Z5, Z24
+	VPADDQ      Z24, Z7, Z7
+	VPRORQ      $0x0e, Z4, Z24
+	VPRORQ      $0x12, Z4, Z25
+	VPRORQ      $0x29, Z4, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z7, Z7
+	VPADDQ      Z7, Z3, Z3
+	VMOVDQA32   Z0, Z24
+	VPTERNLOGD  $0xe8, Z2, Z1, Z24
+	VPRORQ      $0x1c, Z0, Z25
+	VPRORQ      $0x22, Z0, Z26
+	VPRORQ      $0x27, Z0, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z7, Z7
+	VPRORQ      $0x01, Z17, Z24
+	VPRORQ      $0x08, Z17, Z25
+	VPSRLQ      $0x07, Z17, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z16, Z16
+	VPADDQ      Z9, Z16, Z16
+	VPRORQ      $0x13, Z14, Z24
+	VPRORQ      $0x3d, Z14, Z25
+	VPSRLQ      $0x06, Z14, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z16, Z16
+	VPADDQ.BCST 72(CX), Z6, Z6
+	VPADDQ      Z17, Z6, Z6
+	VMOVDQA32   Z3, Z24
+	VPTERNLOGD  $0xca, Z5, Z4, Z24
+	VPADDQ      Z24, Z6, Z6
+	VPRORQ      $0x0e, Z3, Z24
+	VPRORQ      $0x12, Z3, Z25
+	VPRORQ      $0x29, Z3, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z6, Z6
+	VPADDQ      Z6, Z2, Z2
+	VMOVDQA32   Z7, Z24
+	VPTERNLOGD  $0xe8, Z1, Z0, Z24
+	VPRORQ      $0x1c, Z7, Z25
+	VPRORQ      $0x22, Z7, Z26
+	VPRORQ      $0x27, Z7, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z6, Z6
+	VPRORQ      $0x01, Z18, Z24
+	VPRORQ      $0x08, Z18, Z25
+	VPSRLQ      $0x07, Z18, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z17, Z17
+	VPADDQ      Z10, Z17, Z17
+	VPRORQ      $0x13, Z15, Z24
+	VPRORQ      $0x3d, Z15, Z25
+	VPSRLQ      $0x06, Z15, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z17, Z17
+	VPADDQ.BCST 80(CX), Z5, Z5
+	VPADDQ      Z18, Z5, Z5
+	VMOVDQA32   Z2, Z24
+	VPTERNLOGD  $0xca, Z4, Z3, Z24
+	VPADDQ      Z24, Z5, Z5
+	VPRORQ      $0x0e, Z2, Z24
+	VPRORQ      $0x12, Z2, Z25
+	VPRORQ      $0x29, Z2, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z5, Z5
+	VPADDQ      Z5, Z1, Z1
+	VMOVDQA32   Z6, Z24
+	VPTERNLOGD  $0xe8, Z0, Z7, Z24
+	VPRORQ      $0x1c, Z6, Z25
+	VPRORQ      $0x22, Z6, Z26
+	VPRORQ      $0x27, Z6, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z5, Z5
+	VPRORQ      $0x01, Z19, Z24
+	VPRORQ      $0x08, Z19, Z25
+	VPSRLQ      $0x07, Z19, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z18, Z18
+	VPADDQ      Z11, Z18, Z18
+	VPRORQ      $0x13, Z16, Z24
+	VPRORQ      $0x3d, Z16, Z25
+	VPSRLQ      $0x06, Z16, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z18, Z18
+	VPADDQ.BCST 88(CX), Z4, Z4
+	VPADDQ      Z19, Z4, Z4
+	VMOVDQA32   Z1, Z24
+	VPTERNLOGD  $0xca, Z3, Z2, Z24
+	VPADDQ      Z24, Z4, Z4
+	VPRORQ      $0x0e, Z1, Z24
+	VPRORQ      $0x12, Z1, Z25
+	VPRORQ      $0x29, Z1, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z4, Z4
+	VPADDQ      Z4, Z0, Z0
+	VMOVDQA32   Z5, Z24
+	VPTERNLOGD  $0xe8, Z7, Z6, Z24
+	VPRORQ      $0x1c, Z5, Z25
+	VPRORQ      $0x22, Z5, Z26
+	VPRORQ      $0x27, Z5, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z4, Z4
+	VPRORQ      $0x01, Z20, Z24
+	VPRORQ      $0x08, Z20, Z25
+	VPSRLQ      $0x07, Z20, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z19, Z19
+	VPADDQ      Z12, Z19, Z19
+	VPRORQ      $0x13, Z17, Z24
+	VPRORQ      $0x3d, Z17, Z25
+	VPSRLQ      $0x06, Z17, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z19, Z19
+	VPADDQ.BCST 96(CX), Z3, Z3
+	VPADDQ      Z20, Z3, Z3
+	VMOVDQA32   Z0, Z24
+	VPTERNLOGD  $0xca, Z2, Z1, Z24
+	VPADDQ      Z24, Z3, Z3
+	VPRORQ      $0x0e, Z0, Z24
+	VPRORQ      $0x12, Z0, Z25
+	VPRORQ      $0x29, Z0, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z3, Z3
+	VPADDQ      Z3, Z7, Z7
+	VMOVDQA32   Z4, Z24
+	VPTERNLOGD  $0xe8, Z6, Z5, Z24
+	VPRORQ      $0x1c, Z4, Z25
+	VPRORQ      $0x22, Z4, Z26
+	VPRORQ      $0x27, Z4, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z3, Z3
+	VPRORQ      $0x01, Z21, Z24
+	VPRORQ      $0x08, Z21, Z25
+	VPSRLQ      $0x07, Z21, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z20, Z20
+	VPADDQ      Z13, Z20, Z20
+	VPRORQ      $0x13, Z18, Z24
+	VPRORQ      $0x3d, Z18, Z25
+	VPSRLQ      $0x06, Z18, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z20, Z20
+	VPADDQ.BCST 104(CX), Z2, Z2
+	VPADDQ      Z21, Z2, Z2
+	VMOVDQA32   Z7, Z24
+	VPTERNLOGD  $0xca, Z1, Z0, Z24
+	VPADDQ      Z24, Z2, Z2
+	VPRORQ      $0x0e, Z7, Z24
+	VPRORQ      $0x12, Z7, Z25
+	VPRORQ      $0x29, Z7, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z2, Z2
+	VPADDQ      Z2, Z6, Z6
+	VMOVDQA32   Z3, Z24
+	VPTERNLOGD  $0xe8, Z5, Z4, Z24
+	VPRORQ      $0x1c, Z3, Z25
+	VPRORQ      $0x22, Z3, Z26
+	VPRORQ      $0x27, Z3, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z2, Z2
+	VPRORQ      $0x01, Z22, Z24
+	VPRORQ      $0x08, Z22, Z25
+	VPSRLQ      $0x07, Z22, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z21, Z21
+	VPADDQ      Z14, Z21, Z21
+	VPRORQ      $0x13, Z19, Z24
+	VPRORQ      $0x3d, Z19, Z25
+	VPSRLQ      $0x06, Z19, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z21, Z21
+	VPADDQ.BCST 112(CX), Z1, Z1
+	VPADDQ      Z22, Z1, Z1
+	VMOVDQA32   Z6, Z24
+	VPTERNLOGD  $0xca, Z0, Z7, Z24
+	VPADDQ      Z24, Z1, Z1
+	VPRORQ      $0x0e, Z6, Z24
+	VPRORQ      $0x12, Z6, Z25
+	VPRORQ      $0x29, Z6, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z1, Z1
+	VPADDQ      Z1, Z5, Z5
+	VMOVDQA32   Z2, Z24
+	VPTERNLOGD  $0xe8, Z4, Z3, Z24
+	VPRORQ      $0x1c, Z2, Z25
+	VPRORQ      $0x22, Z2, Z26
+	VPRORQ      $0x27, Z2, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z1, Z1
+	VPRORQ      $0x01, Z23, Z24
+	VPRORQ      $0x08, Z23, Z25
+	VPSRLQ      $0x07, Z23, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z22, Z22
+	VPADDQ      Z15, Z22, Z22
+	VPRORQ      $0x13, Z20, Z24
+	VPRORQ      $0x3d, Z20, Z25
+	VPSRLQ      $0x06, Z20, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z22, Z22
+	VPADDQ.BCST 120(CX), Z0, Z0
+	VPADDQ      Z23, Z0, Z0
+	VMOVDQA32   Z5, Z24
+	VPTERNLOGD  $0xca, Z7, Z6, Z24
+	VPADDQ      Z24, Z0, Z0
+	VPRORQ      $0x0e, Z5, Z24
+	VPRORQ      $0x12, Z5, Z25
+	VPRORQ      $0x29, Z5, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z0, Z0
+	VPADDQ      Z0, Z4, Z4
+	VMOVDQA32   Z1, Z24
+	VPTERNLOGD  $0xe8, Z3, Z2, Z24
+	VPRORQ      $0x1c, Z1, Z25
+	VPRORQ      $0x22, Z1, Z26
+	VPRORQ      $0x27, Z1, Z27
+	VPTERNLOGD  $0x96, Z27, Z26, Z25
+	VPADDQ      Z25, Z24, Z24
+	VPADDQ      Z24, Z0, Z0
+	VPRORQ      $0x01, Z8, Z24
+	VPRORQ      $0x08, Z8, Z25
+	VPSRLQ      $0x07, Z8, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z23, Z23
+	VPADDQ      Z16, Z23, Z23
+	VPRORQ      $0x13, Z21, Z24
+	VPRORQ      $0x3d, Z21, Z25
+	VPSRLQ      $0x06, Z21, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z23, Z23
+	ADDQ        $0x80, CX
+	DECQ        DX
+	JG          sixteen
+	VPADDQ.BCST (CX), Z7, Z7
+	VPADDQ      Z8, Z7, Z7
+	VMOVDQA32   Z4, Z8
+	VPTERNLOGD  $0xca, Z6, Z5, Z8
+	VPADDQ      Z8, Z7, Z7
+	VPRORQ      $0x0e, Z4, Z8
+	VPRORQ      $0x12, Z4, Z24
+	VPRORQ      $0x29, Z4, Z25
+	VPTERNLOGD  $0x96, Z25, Z24, Z8
+	VPADDQ      Z8, Z7, Z7
+	VPADDQ      Z7, Z3, Z3
+	VMOVDQA32   Z0, Z8
+	VPTERNLOGD  $0xe8, Z2, Z1, Z8
+	VPRORQ      $0x1c, Z0, Z24
+	VPRORQ      $0x22, Z0, Z25
+	VPRORQ      $0x27, Z0, Z26
+	VPTERNLOGD  $0x96, Z26, Z25, Z24
+	VPADDQ      Z24, Z8, Z8
+	VPADDQ      Z8, Z7, Z7
+	VPADDQ.BCST 8(CX), Z6, Z6
+	VPADDQ      Z9, Z6, Z6
+	VMOVDQA32   Z3, Z8
+	VPTERNLOGD  $0xca, Z5, Z4, Z8
+	VPADDQ      Z8, Z6, Z6
+	VPRORQ      $0x0e, Z3, Z8
+	VPRORQ      $0x12, Z3, Z9
+	VPRORQ      $0x29, Z3, Z24
+	VPTERNLOGD  $0x96, Z24, Z9, Z8
+	VPADDQ      Z8, Z6, Z6
+	VPADDQ      Z6, Z2, Z2
+	VMOVDQA32   Z7, Z8
+	VPTERNLOGD  $0xe8, Z1, Z0, Z8
+	VPRORQ      $0x1c, Z7, Z9
+	VPRORQ      $0x22, Z7, Z24
+	VPRORQ      $0x27, Z7, Z25
+	VPTERNLOGD  $0x96, Z25, Z24, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z6, Z6
+	VPADDQ.BCST 16(CX), Z5, Z5
+	VPADDQ      Z10, Z5, Z5
+	VMOVDQA32   Z2, Z8
+	VPTERNLOGD  $0xca, Z4, Z3, Z8
+	VPADDQ      Z8, Z5, Z5
+	VPRORQ      $0x0e, Z2, Z8
+	VPRORQ      $0x12, Z2, Z9
+	VPRORQ      $0x29, Z2, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z5, Z5
+	VPADDQ      Z5, Z1, Z1
+	VMOVDQA32   Z6, Z8
+	VPTERNLOGD  $0xe8, Z0, Z7, Z8
+	VPRORQ      $0x1c, Z6, Z9
+	VPRORQ      $0x22, Z6, Z10
+	VPRORQ      $0x27, Z6, Z24
+	VPTERNLOGD  $0x96, Z24, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z5, Z5
+	VPADDQ.BCST 24(CX), Z4, Z4
+	VPADDQ      Z11, Z4, Z4
+	VMOVDQA32   Z1, Z8
+	VPTERNLOGD  $0xca, Z3, Z2, Z8
+	VPADDQ      Z8, Z4, Z4
+	VPRORQ      $0x0e, Z1, Z8
+	VPRORQ      $0x12, Z1, Z9
+	VPRORQ      $0x29, Z1, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z4, Z4
+	VPADDQ      Z4, Z0, Z0
+	VMOVDQA32   Z5, Z8
+	VPTERNLOGD  $0xe8, Z7, Z6, Z8
+	VPRORQ      $0x1c, Z5, Z9
+	VPRORQ      $0x22, Z5, Z10
+	VPRORQ      $0x27, Z5, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z4, Z4
+	VPADDQ.BCST 32(CX), Z3, Z3
+	VPADDQ      Z12, Z3, Z3
+	VMOVDQA32   Z0, Z8
+	VPTERNLOGD  $0xca, Z2, Z1, Z8
+	VPADDQ      Z8, Z3, Z3
+	VPRORQ      $0x0e, Z0, Z8
+	VPRORQ      $0x12, Z0, Z9
+	VPRORQ      $0x29, Z0, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z3, Z3
+	VPADDQ      Z3, Z7, Z7
+	VMOVDQA32   Z4, Z8
+	VPTERNLOGD  $0xe8, Z6, Z5, Z8
+	VPRORQ      $0x1c, Z4, Z9
+	VPRORQ      $0x22, Z4, Z10
+	VPRORQ      $0x27, Z4, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z3, Z3
+	VPADDQ.BCST 40(CX), Z2, Z2
+	VPADDQ      Z13, Z2, Z2
+	VMOVDQA32   Z7, Z8
+	VPTERNLOGD  $0xca, Z1, Z0, Z8
+	VPADDQ      Z8, Z2, Z2
+	VPRORQ      $0x0e, Z7, Z8
+	VPRORQ      $0x12, Z7, Z9
+	VPRORQ      $0x29, Z7, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z2, Z2
+	VPADDQ      Z2, Z6, Z6
+	VMOVDQA32   Z3, Z8
+	VPTERNLOGD  $0xe8, Z5, Z4, Z8
+	VPRORQ      $0x1c, Z3, Z9
+	VPRORQ      $0x22, Z3, Z10
+	VPRORQ      $0x27, Z3, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z2, Z2
+	VPADDQ.BCST 48(CX), Z1, Z1
+	VPADDQ      Z14, Z1, Z1
+	VMOVDQA32   Z6, Z8
+	VPTERNLOGD  $0xca, Z0, Z7, Z8
+	VPADDQ      Z8, Z1, Z1
+	VPRORQ      $0x0e, Z6, Z8
+	VPRORQ      $0x12, Z6, Z9
+	VPRORQ      $0x29, Z6, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z1, Z1
+	VPADDQ      Z1, Z5, Z5
+	VMOVDQA32   Z2, Z8
+	VPTERNLOGD  $0xe8, Z4, Z3, Z8
+	VPRORQ      $0x1c, Z2, Z9
+	VPRORQ      $0x22, Z2, Z10
+	VPRORQ      $0x27, Z2, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z1, Z1
+	VPADDQ.BCST 56(CX), Z0, Z0
+	VPADDQ      Z15, Z0, Z0
+	VMOVDQA32   Z5, Z8
+	VPTERNLOGD  $0xca, Z7, Z6, Z8
+	VPADDQ      Z8, Z0, Z0
+	VPRORQ      $0x0e, Z5, Z8
+	VPRORQ      $0x12, Z5, Z9
+	VPRORQ      $0x29, Z5, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z0, Z0
+	VPADDQ      Z0, Z4, Z4
+	VMOVDQA32   Z1, Z8
+	VPTERNLOGD  $0xe8, Z3, Z2, Z8
+	VPRORQ      $0x1c, Z1, Z9
+	VPRORQ      $0x22, Z1, Z10
+	VPRORQ      $0x27, Z1, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z0, Z0
+	VPADDQ.BCST 64(CX), Z7, Z7
+	VPADDQ      Z16, Z7, Z7
+	VMOVDQA32   Z4, Z8
+	VPTERNLOGD  $0xca, Z6, Z5, Z8
+	VPADDQ      Z8, Z7, Z7
+	VPRORQ      $0x0e, Z4, Z8
+	VPRORQ      $0x12, Z4, Z9
+	VPRORQ      $0x29, Z4, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z7, Z7
+	VPADDQ      Z7, Z3, Z3
+	VMOVDQA32   Z0, Z8
+	VPTERNLOGD  $0xe8, Z2, Z1, Z8
+	VPRORQ      $0x1c, Z0, Z9
+	VPRORQ      $0x22, Z0, Z10
+	VPRORQ      $0x27, Z0, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z7, Z7
+	VPADDQ.BCST 72(CX), Z6, Z6
+	VPADDQ      Z17, Z6, Z6
+	VMOVDQA32   Z3, Z8
+	VPTERNLOGD  $0xca, Z5, Z4, Z8
+	VPADDQ      Z8, Z6, Z6
+	VPRORQ      $0x0e, Z3, Z8
+	VPRORQ      $0x12, Z3, Z9
+	VPRORQ      $0x29, Z3, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z6, Z6
+	VPADDQ      Z6, Z2, Z2
+	VMOVDQA32   Z7, Z8
+	VPTERNLOGD  $0xe8, Z1, Z0, Z8
+	VPRORQ      $0x1c, Z7, Z9
+	VPRORQ      $0x22, Z7, Z10
+	VPRORQ      $0x27, Z7, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z6, Z6
+	VPADDQ.BCST 80(CX), Z5, Z5
+	VPADDQ      Z18, Z5, Z5
+	VMOVDQA32   Z2, Z8
+	VPTERNLOGD  $0xca, Z4, Z3, Z8
+	VPADDQ      Z8, Z5, Z5
+	VPRORQ      $0x0e, Z2, Z8
+	VPRORQ      $0x12, Z2, Z9
+	VPRORQ      $0x29, Z2, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z5, Z5
+	VPADDQ      Z5, Z1, Z1
+	VMOVDQA32   Z6, Z8
+	VPTERNLOGD  $0xe8, Z0, Z7, Z8
+	VPRORQ      $0x1c, Z6, Z9
+	VPRORQ      $0x22, Z6, Z10
+	VPRORQ      $0x27, Z6, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z5, Z5
+	VPADDQ.BCST 88(CX), Z4, Z4
+	VPADDQ      Z19, Z4, Z4
+	VMOVDQA32   Z1, Z8
+	VPTERNLOGD  $0xca, Z3, Z2, Z8
+	VPADDQ      Z8, Z4, Z4
+	VPRORQ      $0x0e, Z1, Z8
+	VPRORQ      $0x12, Z1, Z9
+	VPRORQ      $0x29, Z1, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z4, Z4
+	VPADDQ      Z4, Z0, Z0
+	VMOVDQA32   Z5, Z8
+	VPTERNLOGD  $0xe8, Z7, Z6, Z8
+	VPRORQ      $0x1c, Z5, Z9
+	VPRORQ      $0x22, Z5, Z10
+	VPRORQ      $0x27, Z5, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z4, Z4
+	VPADDQ.BCST 96(CX), Z3, Z3
+	VPADDQ      Z20, Z3, Z3
+	VMOVDQA32   Z0, Z8
+	VPTERNLOGD  $0xca, Z2, Z1, Z8
+	VPADDQ      Z8, Z3, Z3
+	VPRORQ      $0x0e, Z0, Z8
+	VPRORQ      $0x12, Z0, Z9
+	VPRORQ      $0x29, Z0, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z3, Z3
+	VPADDQ      Z3, Z7, Z7
+	VMOVDQA32   Z4, Z8
+	VPTERNLOGD  $0xe8, Z6, Z5, Z8
+	VPRORQ      $0x1c, Z4, Z9
+	VPRORQ      $0x22, Z4, Z10
+	VPRORQ      $0x27, Z4, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z3, Z3
+	VPADDQ.BCST 104(CX), Z2, Z2
+	VPADDQ      Z21, Z2, Z2
+	VMOVDQA32   Z7, Z8
+	VPTERNLOGD  $0xca, Z1, Z0, Z8
+	VPADDQ      Z8, Z2, Z2
+	VPRORQ      $0x0e, Z7, Z8
+	VPRORQ      $0x12, Z7, Z9
+	VPRORQ      $0x29, Z7, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z2, Z2
+	VPADDQ      Z2, Z6, Z6
+	VMOVDQA32   Z3, Z8
+	VPTERNLOGD  $0xe8, Z5, Z4, Z8
+	VPRORQ      $0x1c, Z3, Z9
+	VPRORQ      $0x22, Z3, Z10
+	VPRORQ      $0x27, Z3, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z2, Z2
+	VPADDQ.BCST 112(CX), Z1, Z1
+	VPADDQ      Z22, Z1, Z1
+	VMOVDQA32   Z6, Z8
+	VPTERNLOGD  $0xca, Z0, Z7, Z8
+	VPADDQ      Z8, Z1, Z1
+	VPRORQ      $0x0e, Z6, Z8
+	VPRORQ      $0x12, Z6, Z9
+	VPRORQ      $0x29, Z6, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z1, Z1
+	VPADDQ      Z1, Z5, Z5
+	VMOVDQA32   Z2, Z8
+	VPTERNLOGD  $0xe8, Z4, Z3, Z8
+	VPRORQ      $0x1c, Z2, Z9
+	VPRORQ      $0x22, Z2, Z10
+	VPRORQ      $0x27, Z2, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z1, Z1
+	VPADDQ.BCST 120(CX), Z0, Z0
+	VPADDQ      Z23, Z0, Z0
+	VMOVDQA32   Z5, Z8
+	VPTERNLOGD  $0xca, Z7, Z6, Z8
+	VPADDQ      Z8, Z0, Z0
+	VPRORQ      $0x0e, Z5, Z8
+	VPRORQ      $0x12, Z5, Z9
+	VPRORQ      $0x29, Z5, Z10
+	VPTERNLOGD  $0x96, Z10, Z9, Z8
+	VPADDQ      Z8, Z0, Z0
+	VPADDQ      Z0, Z4, Z4
+	VMOVDQA32   Z1, Z8
+	VPTERNLOGD  $0xe8, Z3, Z2, Z8
+	VPRORQ      $0x1c, Z1, Z9
+	VPRORQ      $0x22, Z1, Z10
+	VPRORQ      $0x27, Z1, Z11
+	VPTERNLOGD  $0x96, Z11, Z10, Z9
+	VPADDQ      Z9, Z8, Z8
+	VPADDQ      Z8, Z0, Z0
+	VPADDQ      (AX), Z0, Z0
+	VMOVDQU32   Z0, (AX)
+	VPADDQ      64(AX), Z1, Z1
+	VMOVDQU32   Z1, 64(AX)
+	VPADDQ      128(AX), Z2, Z2
+	VMOVDQU32   Z2, 128(AX)
+	VPADDQ      192(AX), Z3, Z3
+	VMOVDQU32   Z3, 192(AX)
+	VPADDQ      256(AX), Z4, Z4
+	VMOVDQU32   Z4, 256(AX)
+	VPADDQ      320(AX), Z5, Z5
+	VMOVDQU32   Z5, 320(AX)
+	VPADDQ      384(AX), Z6, Z6
+	VMOVDQU32   Z6, 384(AX)
+	VPADDQ      448(AX), Z7, Z7
+	VMOVDQU32   Z7, 448(AX)
+	VZEROUPPER
+	RET
+
+// func compressLongAVX2(state *byte, block *byte)
+// Requires: AVX, AVX2
+TEXT ·compressLongAVX2(SB), NOSPLIT, $0-16
+	MOVQ    state+0(FP), AX
+	MOVQ    block+8(FP), CX
+	VMOVDQU (AX), Y0
+	VMOVDQU 64(AX), Y1
+	VMOVDQU 128(AX), Y2
+	VMOVDQU 192(AX), Y3
+	VMOVDQU 256(AX), Y4
+	VMOVDQU 320(AX), Y5
+	VMOVDQU 384(AX), Y6
+	VMOVDQU 448(AX), Y7
+	LEAQ    longConstants<>+0(SB), DX
+	MOVQ    $0x00000004, BX
+
+sixteen:
+	VMOVDQU      (CX), Y8
+	VPBROADCASTQ (DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPXOR        Y5, Y6, Y9
+	VPAND        Y4, Y9, Y9
+	VPXOR        Y6, Y9, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPSRLQ       $0x0e, Y4, Y9
+	VPSLLQ       $0x32, Y4, Y10
+	VPSRLQ       $0x12, Y4, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y4, Y10
+	VPSRLQ       $0x29, Y4, Y11
+	VPSLLQ       $0x17, Y4, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPXOR        Y1, Y2, Y9
+	VPAND        Y1, Y2, Y10
+	VPAND        Y0, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPSRLQ       $0x1c, Y0, Y9
+	VPSLLQ       $0x24, Y0, Y10
+	VPSRLQ       $0x22, Y0, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y0, Y10
+	VPSRLQ       $0x27, Y0, Y11
+	VPSLLQ       $0x19, Y0, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       576(CX), Y8, Y8
+	VMOVDQU      64(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      896(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, (CX)
+	VMOVDQU      64(CX), Y8
+	VPBROADCASTQ 8(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPXOR        Y4, Y5, Y9
+	VPAND        Y3, Y9, Y9
+	VPXOR        Y5, Y9, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPSRLQ       $0x0e, Y3, Y9
+	VPSLLQ       $0x32, Y3, Y10
+	VPSRLQ       $0x12, Y3, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y3, Y10
+	VPSRLQ       $0x29, Y3, Y11
+	VPSLLQ       $0x17, Y3, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPXOR        Y0, Y1, Y9
+	VPAND        Y0, Y1, Y10
+	VPAND        Y7, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPSRLQ       $0x1c, Y7, Y9
+	VPSLLQ       $0x24, Y7, Y10
+	VPSRLQ       $0x22, Y7, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y7, Y10
+	VPSRLQ       $0x27, Y7, Y11
+	VPSLLQ       $0x19, Y7, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       640(CX), Y8, Y8
+	VMOVDQU      128(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      960(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 64(CX)
+	VMOVDQU      128(CX), Y8
+	VPBROADCASTQ 16(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPXOR        Y3, Y4, Y9
+	VPAND        Y2, Y9, Y9
+	VPXOR        Y4, Y9, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPSRLQ       $0x0e, Y2, Y9
+	VPSLLQ       $0x32, Y2, Y10
+	VPSRLQ       $0x12, Y2, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y2, Y10
+	VPSRLQ       $0x29, Y2, Y11
+	VPSLLQ       $0x17, Y2, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPXOR        Y7, Y0, Y9
+	VPAND        Y7, Y0, Y10
+	VPAND        Y6, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPSRLQ       $0x1c, Y6, Y9
+	VPSLLQ       $0x24, Y6, Y10
+	VPSRLQ       $0x22, Y6, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y6, Y10
+	VPSRLQ       $0x27, Y6, Y11
+	VPSLLQ       $0x19, Y6, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       704(CX), Y8, Y8
+	VMOVDQU      192(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      (CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 128(CX)
+	VMOVDQU      192(CX), Y8
+	VPBROADCASTQ 24(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPXOR        Y2, Y3, Y9
+	VPAND        Y1, Y9, Y9
+	VPXOR        Y3, Y9, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPSRLQ       $0x0e, Y1, Y9
+	VPSLLQ       $0x32, Y1, Y10
+	VPSRLQ       $0x12, Y1, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y1, Y10
+	VPSRLQ       $0x29, Y1, Y11
+	VPSLLQ       $0x17, Y1, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPXOR        Y6, Y7, Y9
+	VPAND        Y6, Y7, Y10
+	VPAND        Y5, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPSRLQ       $0x1c, Y5, Y9
+	VPSLLQ       $0x24, Y5, Y10
+	VPSRLQ       $0x22, Y5, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y5, Y10
+	VPSRLQ       $0x27, Y5, Y11
+	VPSLLQ       $0x19, Y5, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       768(CX), Y8, Y8
+	VMOVDQU      256(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      64(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 192(CX)
+	VMOVDQU      256(CX), Y8
+	VPBROADCASTQ 32(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPXOR        Y1, Y2, Y9
+	VPAND        Y0, Y9, Y9
+	VPXOR        Y2, Y9, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPSRLQ       $0x0e, Y0, Y9
+	VPSLLQ       $0x32, Y0, Y10
+	VPSRLQ       $0x12, Y0, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y0, Y10
+	VPSRLQ       $0x29, Y0, Y11
+	VPSLLQ       $0x17, Y0, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPXOR        Y5, Y6, Y9
+	VPAND        Y5, Y6, Y10
+	VPAND        Y4, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPSRLQ       $0x1c, Y4, Y9
+	VPSLLQ       $0x24, Y4, Y10
+	VPSRLQ       $0x22, Y4, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y4, Y10
+	VPSRLQ       $0x27, Y4, Y11
+	VPSLLQ       $0x19, Y4, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       832(CX), Y8, Y8
+	VMOVDQU      320(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      128(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 256(CX)
+	VMOVDQU      320(CX), Y8
+	VPBROADCASTQ 40(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPXOR        Y0, Y1, Y9
+	VPAND        Y7, Y9, Y9
+	VPXOR        Y1, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x0e, Y7, Y9
+	VPSLLQ       $0x32, Y7, Y10
+	VPSRLQ       $0x12, Y7, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y7, Y10
+	VPSRLQ       $0x29, Y7, Y11
+	VPSLLQ       $0x17, Y7, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPXOR        Y4, Y5, Y9
+	VPAND        Y4, Y5, Y10
+	VPAND        Y3, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y10
+	VPSRLQ       $0x22, Y3, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y3, Y10
+	VPSRLQ       $0x27, Y3, Y11
+	VPSLLQ       $0x19, Y3, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       896(CX), Y8, Y8
+	VMOVDQU      384(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      192(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 320(CX)
+	VMOVDQU      384(CX), Y8
+	VPBROADCASTQ 48(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPXOR        Y7, Y0, Y9
+	VPAND        Y6, Y9, Y9
+	VPXOR        Y0, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y9
+	VPSLLQ       $0x32, Y6, Y10
+	VPSRLQ       $0x12, Y6, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y6, Y10
+	VPSRLQ       $0x29, Y6, Y11
+	VPSLLQ       $0x17, Y6, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPXOR        Y3, Y4, Y9
+	VPAND        Y3, Y4, Y10
+	VPAND        Y2, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPSRLQ       $0x1c, Y2, Y9
+	VPSLLQ       $0x24, Y2, Y10
+	VPSRLQ       $0x22, Y2, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y2, Y10
+	VPSRLQ       $0x27, Y2, Y11
+	VPSLLQ       $0x19, Y2, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       960(CX), Y8, Y8
+	VMOVDQU      448(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      256(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 384(CX)
+	VMOVDQU      448(CX), Y8
+	VPBROADCASTQ 56(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPXOR        Y6, Y7, Y9
+	VPAND        Y5, Y9, Y9
+	VPXOR        Y7, Y9, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPSRLQ       $0x0e, Y5, Y9
+	VPSLLQ       $0x32, Y5, Y10
+	VPSRLQ       $0x12, Y5, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y5, Y10
+	VPSRLQ       $0x29, Y5, Y11
+	VPSLLQ       $0x17, Y5, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPXOR        Y2, Y3, Y9
+	VPAND        Y2, Y3, Y10
+	VPAND        Y1, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPSRLQ       $0x1c, Y1, Y9
+	VPSLLQ       $0x24, Y1, Y10
+	VPSRLQ       $0x22, Y1, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y1, Y10
+	VPSRLQ       $0x27, Y1, Y11
+	VPSLLQ       $0x19, Y1, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       (CX), Y8, Y8
+	VMOVDQU      512(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      320(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 448(CX)
+	VMOVDQU      512(CX), Y8
+	VPBROADCASTQ 64(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPXOR        Y5, Y6, Y9
+	VPAND        Y4, Y9, Y9
+	VPXOR        Y6, Y9, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPSRLQ       $0x0e, Y4, Y9
+	VPSLLQ       $0x32, Y4, Y10
+	VPSRLQ       $0x12, Y4, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y4, Y10
+	VPSRLQ       $0x29, Y4, Y11
+	VPSLLQ       $0x17, Y4, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPXOR        Y1, Y2, Y9
+	VPAND        Y1, Y2, Y10
+	VPAND        Y0, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPSRLQ       $0x1c, Y0, Y9
+	VPSLLQ       $0x24, Y0, Y10
+	VPSRLQ       $0x22, Y0, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y0, Y10
+	VPSRLQ       $0x27, Y0, Y11
+	VPSLLQ       $0x19, Y0, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y7, Y7
+	VPADDQ       64(CX), Y8, Y8
+	VMOVDQU      576(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      384(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 512(CX)
+	VMOVDQU      576(CX), Y8
+	VPBROADCASTQ 72(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPXOR        Y4, Y5, Y9
+	VPAND        Y3, Y9, Y9
+	VPXOR        Y5, Y9, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPSRLQ       $0x0e, Y3, Y9
+	VPSLLQ       $0x32, Y3, Y10
+	VPSRLQ       $0x12, Y3, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y3, Y10
+	VPSRLQ       $0x29, Y3, Y11
+	VPSLLQ       $0x17, Y3, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPXOR        Y0, Y1, Y9
+	VPAND        Y0, Y1, Y10
+	VPAND        Y7, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPSRLQ       $0x1c, Y7, Y9
+	VPSLLQ       $0x24, Y7, Y10
+	VPSRLQ       $0x22, Y7, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y7, Y10
+	VPSRLQ       $0x27, Y7, Y11
+	VPSLLQ       $0x19, Y7, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y6, Y6
+	VPADDQ       128(CX), Y8, Y8
+	VMOVDQU      640(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      448(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 576(CX)
+	VMOVDQU      640(CX), Y8
+	VPBROADCASTQ 80(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPXOR        Y3, Y4, Y9
+	VPAND        Y2, Y9, Y9
+	VPXOR        Y4, Y9, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPSRLQ       $0x0e, Y2, Y9
+	VPSLLQ       $0x32, Y2, Y10
+	VPSRLQ       $0x12, Y2, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y2, Y10
+	VPSRLQ       $0x29, Y2, Y11
+	VPSLLQ       $0x17, Y2, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPXOR        Y7, Y0, Y9
+	VPAND        Y7, Y0, Y10
+	VPAND        Y6, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPSRLQ       $0x1c, Y6, Y9
+	VPSLLQ       $0x24, Y6, Y10
+	VPSRLQ       $0x22, Y6, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y6, Y10
+	VPSRLQ       $0x27, Y6, Y11
+	VPSLLQ       $0x19, Y6, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y5, Y5
+	VPADDQ       192(CX), Y8, Y8
+	VMOVDQU      704(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      512(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 640(CX)
+	VMOVDQU      704(CX), Y8
+	VPBROADCASTQ 88(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPXOR        Y2, Y3, Y9
+	VPAND        Y1, Y9, Y9
+	VPXOR        Y3, Y9, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPSRLQ       $0x0e, Y1, Y9
+	VPSLLQ       $0x32, Y1, Y10
+	VPSRLQ       $0x12, Y1, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y1, Y10
+	VPSRLQ       $0x29, Y1, Y11
+	VPSLLQ       $0x17, Y1, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPXOR        Y6, Y7, Y9
+	VPAND        Y6, Y7, Y10
+	VPAND        Y5, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPSRLQ       $0x1c, Y5, Y9
+	VPSLLQ       $0x24, Y5, Y10
+	VPSRLQ       $0x22, Y5, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y5, Y10
+	VPSRLQ       $0x27, Y5, Y11
+	VPSLLQ       $0x19, Y5, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y4, Y4
+	VPADDQ       256(CX), Y8, Y8
+	VMOVDQU      768(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      576(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 704(CX)
+	VMOVDQU      768(CX), Y8
+	VPBROADCASTQ 96(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPXOR        Y1, Y2, Y9
+	VPAND        Y0, Y9, Y9
+	VPXOR        Y2, Y9, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPSRLQ       $0x0e, Y0, Y9
+	VPSLLQ       $0x32, Y0, Y10
+	VPSRLQ       $0x12, Y0, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y0, Y10
+	VPSRLQ       $0x29, Y0, Y11
+	VPSLLQ       $0x17, Y0, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPXOR        Y5, Y6, Y9
+	VPAND        Y5, Y6, Y10
+	VPAND        Y4, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPSRLQ       $0x1c, Y4, Y9
+	VPSLLQ       $0x24, Y4, Y10
+	VPSRLQ       $0x22, Y4, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y4, Y10
+	VPSRLQ       $0x27, Y4, Y11
+	VPSLLQ       $0x19, Y4, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y3, Y3
+	VPADDQ       320(CX), Y8, Y8
+	VMOVDQU      832(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      640(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 768(CX)
+	VMOVDQU      832(CX), Y8
+	VPBROADCASTQ 104(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPXOR        Y0, Y1, Y9
+	VPAND        Y7, Y9, Y9
+	VPXOR        Y1, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x0e, Y7, Y9
+	VPSLLQ       $0x32, Y7, Y10
+	VPSRLQ       $0x12, Y7, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y7, Y10
+	VPSRLQ       $0x29, Y7, Y11
+	VPSLLQ       $0x17, Y7, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPXOR        Y4, Y5, Y9
+	VPAND        Y4, Y5, Y10
+	VPAND        Y3, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y9
+	VPSLLQ       $0x24, Y3, Y10
+	VPSRLQ       $0x22, Y3, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y3, Y10
+	VPSRLQ       $0x27, Y3, Y11
+	VPSLLQ       $0x19, Y3, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y2, Y2
+	VPADDQ       384(CX), Y8, Y8
+	VMOVDQU      896(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      704(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 832(CX)
+	VMOVDQU      896(CX), Y8
+	VPBROADCASTQ 112(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPXOR        Y7, Y0, Y9
+	VPAND        Y6, Y9, Y9
+	VPXOR        Y0, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y9
+	VPSLLQ       $0x32, Y6, Y10
+	VPSRLQ       $0x12, Y6, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y6, Y10
+	VPSRLQ       $0x29, Y6, Y11
+	VPSLLQ       $0x17, Y6, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPXOR        Y3, Y4, Y9
+	VPAND        Y3, Y4, Y10
+	VPAND        Y2, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPSRLQ       $0x1c, Y2, Y9
+	VPSLLQ       $0x24, Y2, Y10
+	VPSRLQ       $0x22, Y2, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y2, Y10
+	VPSRLQ       $0x27, Y2, Y11
+	VPSLLQ       $0x19, Y2, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y1, Y1
+	VPADDQ       448(CX), Y8, Y8
+	VMOVDQU      960(CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      768(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 896(CX)
+	VMOVDQU      960(CX), Y8
+	VPBROADCASTQ 120(DX), Y9
+	VPADDQ       Y8, Y9, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPXOR        Y6, Y7, Y9
+	VPAND        Y5, Y9, Y9
+	VPXOR        Y7, Y9, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPSRLQ       $0x0e, Y5, Y9
+	VPSLLQ       $0x32, Y5, Y10
+	VPSRLQ       $0x12, Y5, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x2e, Y5, Y10
+	VPSRLQ       $0x29, Y5, Y11
+	VPSLLQ       $0x17, Y5, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPXOR        Y2, Y3, Y9
+	VPAND        Y2, Y3, Y10
+	VPAND        Y1, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPSRLQ       $0x1c, Y1, Y9
+	VPSLLQ       $0x24, Y1, Y10
+	VPSRLQ       $0x22, Y1, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPSLLQ       $0x1e, Y1, Y10
+	VPSRLQ       $0x27, Y1, Y11
+	VPSLLQ       $0x19, Y1, Y12
+	VPXOR        Y11, Y12, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPADDQ       Y9, Y0, Y0
+	VPADDQ       512(CX), Y8, Y8
+	VMOVDQU      (CX), Y9
+	VPSRLQ       $0x01, Y9, Y10
+	VPSLLQ       $0x3f, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x08, Y9, Y11
+	VPSLLQ       $0x38, Y9, Y12
+	VPSRLQ       $0x07, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      832(CX), Y9
+	VPSRLQ       $0x13, Y9, Y10
+	VPSLLQ       $0x2d, Y9, Y11
+	VPXOR        Y10, Y11, Y10
+	VPSRLQ       $0x3d, Y9, Y11
+	VPSLLQ       $0x03, Y9, Y12
+	VPSRLQ       $0x06, Y9, Y9
+	VPXOR        Y12, Y9, Y9
+	VPXOR        Y11, Y9, Y9
+	VPXOR        Y10, Y9, Y9
+	VPADDQ       Y9, Y8, Y8
+	VMOVDQU      Y8, 960(CX)
+	ADDQ         $0x80, DX
+	DECQ         BX
+	JG           sixteen
+	VPBROADCASTQ (DX), Y8
+	VPADDQ       (CX), Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPXOR        Y5, Y6, Y8
+	VPAND        Y4, Y8, Y8
+	VPXOR        Y6, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x0e, Y4, Y8
+	VPSLLQ       $0x32, Y4, Y9
+	VPSRLQ       $0x12, Y4, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y4, Y9
+	VPSRLQ       $0x29, Y4, Y10
+	VPSLLQ       $0x17, Y4, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPXOR        Y1, Y2, Y8
+	VPAND        Y1, Y2, Y9
+	VPAND        Y0, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x1c, Y0, Y8
+	VPSLLQ       $0x24, Y0, Y9
+	VPSRLQ       $0x22, Y0, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y0, Y9
+	VPSRLQ       $0x27, Y0, Y10
+	VPSLLQ       $0x19, Y0, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPBROADCASTQ 8(DX), Y8
+	VPADDQ       64(CX), Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPXOR        Y4, Y5, Y8
+	VPAND        Y3, Y8, Y8
+	VPXOR        Y5, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x0e, Y3, Y8
+	VPSLLQ       $0x32, Y3, Y9
+	VPSRLQ       $0x12, Y3, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y3, Y9
+	VPSRLQ       $0x29, Y3, Y10
+	VPSLLQ       $0x17, Y3, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPXOR        Y0, Y1, Y8
+	VPAND        Y0, Y1, Y9
+	VPAND        Y7, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x1c, Y7, Y8
+	VPSLLQ       $0x24, Y7, Y9
+	VPSRLQ       $0x22, Y7, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y7, Y9
+	VPSRLQ       $0x27, Y7, Y10
+	VPSLLQ       $0x19, Y7, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPBROADCASTQ 16(DX), Y8
+	VPADDQ       128(CX), Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPXOR        Y3, Y4, Y8
+	VPAND        Y2, Y8, Y8
+	VPXOR        Y4, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPSRLQ       $0x0e, Y2, Y8
+	VPSLLQ       $0x32, Y2, Y9
+	VPSRLQ       $0x12, Y2, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y2, Y9
+	VPSRLQ       $0x29, Y2, Y10
+	VPSLLQ       $0x17, Y2, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPXOR        Y7, Y0, Y8
+	VPAND        Y7, Y0, Y9
+	VPAND        Y6, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPSRLQ       $0x1c, Y6, Y8
+	VPSLLQ       $0x24, Y6, Y9
+	VPSRLQ       $0x22, Y6, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y6, Y9
+	VPSRLQ       $0x27, Y6, Y10
+	VPSLLQ       $0x19, Y6, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPBROADCASTQ 24(DX), Y8
+	VPADDQ       192(CX), Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPXOR        Y2, Y3, Y8
+	VPAND        Y1, Y8, Y8
+	VPXOR        Y3, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x0e, Y1, Y8
+	VPSLLQ       $0x32, Y1, Y9
+	VPSRLQ       $0x12, Y1, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y1, Y9
+	VPSRLQ       $0x29, Y1, Y10
+	VPSLLQ       $0x17, Y1, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y6, Y7, Y9
+	VPAND        Y5, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x1c, Y5, Y8
+	VPSLLQ       $0x24, Y5, Y9
+	VPSRLQ       $0x22, Y5, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y5, Y9
+	VPSRLQ       $0x27, Y5, Y10
+	VPSLLQ       $0x19, Y5, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPBROADCASTQ 32(DX), Y8
+	VPADDQ       256(CX), Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPXOR        Y1, Y2, Y8
+	VPAND        Y0, Y8, Y8
+	VPXOR        Y2, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x0e, Y0, Y8
+	VPSLLQ       $0x32, Y0, Y9
+	VPSRLQ       $0x12, Y0, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y0, Y9
+	VPSRLQ       $0x29, Y0, Y10
+	VPSLLQ       $0x17, Y0, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPXOR        Y5, Y6, Y8
+	VPAND        Y5, Y6, Y9
+	VPAND        Y4, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x1c, Y4, Y8
+	VPSLLQ       $0x24, Y4, Y9
+	VPSRLQ       $0x22, Y4, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y4, Y9
+	VPSRLQ       $0x27, Y4, Y10
+	VPSLLQ       $0x19, Y4, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPBROADCASTQ 40(DX), Y8
+	VPADDQ       320(CX), Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPXOR        Y0, Y1, Y8
+	VPAND        Y7, Y8, Y8
+	VPXOR        Y1, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x0e, Y7, Y8
+	VPSLLQ       $0x32, Y7, Y9
+	VPSRLQ       $0x12, Y7, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y7, Y9
+	VPSRLQ       $0x29, Y7, Y10
+	VPSLLQ       $0x17, Y7, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPXOR        Y4, Y5, Y8
+	VPAND        Y4, Y5, Y9
+	VPAND        Y3, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y8
+	VPSLLQ       $0x24, Y3, Y9
+	VPSRLQ       $0x22, Y3, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y3, Y9
+	VPSRLQ       $0x27, Y3, Y10
+	VPSLLQ       $0x19, Y3, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPBROADCASTQ 48(DX), Y8
+	VPADDQ       384(CX), Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPXOR        Y7, Y0, Y8
+	VPAND        Y6, Y8, Y8
+	VPXOR        Y0, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y8
+	VPSLLQ       $0x32, Y6, Y9
+	VPSRLQ       $0x12, Y6, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y6, Y9
+	VPSRLQ       $0x29, Y6, Y10
+	VPSLLQ       $0x17, Y6, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPXOR        Y3, Y4, Y8
+	VPAND        Y3, Y4, Y9
+	VPAND        Y2, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x1c, Y2, Y8
+	VPSLLQ       $0x24, Y2, Y9
+	VPSRLQ       $0x22, Y2, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y2, Y9
+	VPSRLQ       $0x27, Y2, Y10
+	VPSLLQ       $0x19, Y2, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPBROADCASTQ 56(DX), Y8
+	VPADDQ       448(CX), Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y5, Y8, Y8
+	VPXOR        Y7, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x0e, Y5, Y8
+	VPSLLQ       $0x32, Y5, Y9
+	VPSRLQ       $0x12, Y5, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y5, Y9
+	VPSRLQ       $0x29, Y5, Y10
+	VPSLLQ       $0x17, Y5, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPXOR        Y2, Y3, Y8
+	VPAND        Y2, Y3, Y9
+	VPAND        Y1, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x1c, Y1, Y8
+	VPSLLQ       $0x24, Y1, Y9
+	VPSRLQ       $0x22, Y1, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y1, Y9
+	VPSRLQ       $0x27, Y1, Y10
+	VPSLLQ       $0x19, Y1, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPBROADCASTQ 64(DX), Y8
+	VPADDQ       512(CX), Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPXOR        Y5, Y6, Y8
+	VPAND        Y4, Y8, Y8
+	VPXOR        Y6, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x0e, Y4, Y8
+	VPSLLQ       $0x32, Y4, Y9
+	VPSRLQ       $0x12, Y4, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y4, Y9
+	VPSRLQ       $0x29, Y4, Y10
+	VPSLLQ       $0x17, Y4, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPADDQ       Y7, Y3, Y3
+	VPXOR        Y1, Y2, Y8
+	VPAND        Y1, Y2, Y9
+	VPAND        Y0, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSRLQ       $0x1c, Y0, Y8
+	VPSLLQ       $0x24, Y0, Y9
+	VPSRLQ       $0x22, Y0, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y0, Y9
+	VPSRLQ       $0x27, Y0, Y10
+	VPSLLQ       $0x19, Y0, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y7, Y7
+	VPBROADCASTQ 72(DX), Y8
+	VPADDQ       576(CX), Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPXOR        Y4, Y5, Y8
+	VPAND        Y3, Y8, Y8
+	VPXOR        Y5, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x0e, Y3, Y8
+	VPSLLQ       $0x32, Y3, Y9
+	VPSRLQ       $0x12, Y3, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y3, Y9
+	VPSRLQ       $0x29, Y3, Y10
+	VPSLLQ       $0x17, Y3, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPADDQ       Y6, Y2, Y2
+	VPXOR        Y0, Y1, Y8
+	VPAND        Y0, Y1, Y9
+	VPAND        Y7, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPSRLQ       $0x1c, Y7, Y8
+	VPSLLQ       $0x24, Y7, Y9
+	VPSRLQ       $0x22, Y7, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y7, Y9
+	VPSRLQ       $0x27, Y7, Y10
+	VPSLLQ       $0x19, Y7, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y6, Y6
+	VPBROADCASTQ 80(DX), Y8
+	VPADDQ       640(CX), Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPXOR        Y3, Y4, Y8
+	VPAND        Y2, Y8, Y8
+	VPXOR        Y4, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPSRLQ       $0x0e, Y2, Y8
+	VPSLLQ       $0x32, Y2, Y9
+	VPSRLQ       $0x12, Y2, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y2, Y9
+	VPSRLQ       $0x29, Y2, Y10
+	VPSLLQ       $0x17, Y2, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPADDQ       Y5, Y1, Y1
+	VPXOR        Y7, Y0, Y8
+	VPAND        Y7, Y0, Y9
+	VPAND        Y6, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPSRLQ       $0x1c, Y6, Y8
+	VPSLLQ       $0x24, Y6, Y9
+	VPSRLQ       $0x22, Y6, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y6, Y9
+	VPSRLQ       $0x27, Y6, Y10
+	VPSLLQ       $0x19, Y6, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y5, Y5
+	VPBROADCASTQ 88(DX), Y8
+	VPADDQ       704(CX), Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPXOR        Y2, Y3, Y8
+	VPAND        Y1, Y8, Y8
+	VPXOR        Y3, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x0e, Y1, Y8
+	VPSLLQ       $0x32, Y1, Y9
+	VPSRLQ       $0x12, Y1, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y1, Y9
+	VPSRLQ       $0x29, Y1, Y10
+	VPSLLQ       $0x17, Y1, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPADDQ       Y4, Y0, Y0
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y6, Y7, Y9
+	VPAND        Y5, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPSRLQ       $0x1c, Y5, Y8
+	VPSLLQ       $0x24, Y5, Y9
+	VPSRLQ       $0x22, Y5, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y5, Y9
+	VPSRLQ       $0x27, Y5, Y10
+	VPSLLQ       $0x19, Y5, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y4, Y4
+	VPBROADCASTQ 96(DX), Y8
+	VPADDQ       768(CX), Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPXOR        Y1, Y2, Y8
+	VPAND        Y0, Y8, Y8
+	VPXOR        Y2, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x0e, Y0, Y8
+	VPSLLQ       $0x32, Y0, Y9
+	VPSRLQ       $0x12, Y0, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y0, Y9
+	VPSRLQ       $0x29, Y0, Y10
+	VPSLLQ       $0x17, Y0, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPADDQ       Y3, Y7, Y7
+	VPXOR        Y5, Y6, Y8
+	VPAND        Y5, Y6, Y9
+	VPAND        Y4, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPSRLQ       $0x1c, Y4, Y8
+	VPSLLQ       $0x24, Y4, Y9
+	VPSRLQ       $0x22, Y4, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y4, Y9
+	VPSRLQ       $0x27, Y4, Y10
+	VPSLLQ       $0x19, Y4, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y3, Y3
+	VPBROADCASTQ 104(DX), Y8
+	VPADDQ       832(CX), Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPXOR        Y0, Y1, Y8
+	VPAND        Y7, Y8, Y8
+	VPXOR        Y1, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x0e, Y7, Y8
+	VPSLLQ       $0x32, Y7, Y9
+	VPSRLQ       $0x12, Y7, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y7, Y9
+	VPSRLQ       $0x29, Y7, Y10
+	VPSLLQ       $0x17, Y7, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPADDQ       Y2, Y6, Y6
+	VPXOR        Y4, Y5, Y8
+	VPAND        Y4, Y5, Y9
+	VPAND        Y3, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPSRLQ       $0x1c, Y3, Y8
+	VPSLLQ       $0x24, Y3, Y9
+	VPSRLQ       $0x22, Y3, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y3, Y9
+	VPSRLQ       $0x27, Y3, Y10
+	VPSLLQ       $0x19, Y3, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y2, Y2
+	VPBROADCASTQ 112(DX), Y8
+	VPADDQ       896(CX), Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPXOR        Y7, Y0, Y8
+	VPAND        Y6, Y8, Y8
+	VPXOR        Y0, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x0e, Y6, Y8
+	VPSLLQ       $0x32, Y6, Y9
+	VPSRLQ       $0x12, Y6, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y6, Y9
+	VPSRLQ       $0x29, Y6, Y10
+	VPSLLQ       $0x17, Y6, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPXOR        Y3, Y4, Y8
+	VPAND        Y3, Y4, Y9
+	VPAND        Y2, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPSRLQ       $0x1c, Y2, Y8
+	VPSLLQ       $0x24, Y2, Y9
+	VPSRLQ       $0x22, Y2, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y2, Y9
+	VPSRLQ       $0x27, Y2, Y10
+	VPSLLQ       $0x19, Y2, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y1, Y1
+	VPBROADCASTQ 120(DX), Y8
+	VPADDQ       960(CX), Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPXOR        Y6, Y7, Y8
+	VPAND        Y5, Y8, Y8
+	VPXOR        Y7, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x0e, Y5, Y8
+	VPSLLQ       $0x32, Y5, Y9
+	VPSRLQ       $0x12, Y5, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x2e, Y5, Y9
+	VPSRLQ       $0x29, Y5, Y10
+	VPSLLQ       $0x17, Y5, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       Y0, Y4, Y4
+	VPXOR        Y2, Y3, Y8
+	VPAND        Y2, Y3, Y9
+	VPAND        Y1, Y8, Y8
+	VPXOR        Y9, Y8, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPSRLQ       $0x1c, Y1, Y8
+	VPSLLQ       $0x24, Y1, Y9
+	VPSRLQ       $0x22, Y1, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPSLLQ       $0x1e, Y1, Y9
+	VPSRLQ       $0x27, Y1, Y10
+	VPSLLQ       $0x19, Y1, Y11
+	VPXOR        Y10, Y11, Y10
+	VPXOR        Y9, Y10, Y9
+	VPXOR        Y8, Y9, Y8
+	VPADDQ       Y8, Y0, Y0
+	VPADDQ       (AX), Y0, Y0
+	VMOVDQU      Y0, (AX)
+	VPADDQ       64(AX), Y1, Y1
+	VMOVDQU      Y1, 64(AX)
+	VPADDQ       128(AX), Y2, Y2
+	VMOVDQU      Y2, 128(AX)
+	VPADDQ       192(AX), Y3, Y3
+	VMOVDQU      Y3, 192(AX)
+	VPADDQ       256(AX), Y4, Y4
+	VMOVDQU      Y4, 256(AX)
+	VPADDQ       320(AX), Y5, Y5
+	VMOVDQU      Y5, 320(AX)
+	VPADDQ       384(AX), Y6, Y6
+	VMOVDQU      Y6, 384(AX)
+	VPADDQ       448(AX), Y7, Y7
+	VMOVDQU      Y7, 448(AX)
+	VZEROUPPER
+	RET

@@ -14,3 +14,7 @@ func sumPair(*[2]Hash, *byte, *byte, int, bool) {
 
 // Compress needs at least AVX2.
 func Compress(*State, *Block) { panic("shalanes: Compress is used where it is not available") }
+
+func compressLong(*longState, *longBlock) {
+	panic("shalanes: HMAC512 is used where it is not available")
+}

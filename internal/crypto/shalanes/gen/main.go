@@ -1,10 +1,11 @@
-// Gen writes the assembly of package shalanes: SHA-256 as FIPS 180-4 gives it, with a message in each
-// of a register's 16 words. kernel_amd64.go says what each kernel computes.
+// Gen writes the assembly of package shalanes: SHA-256 and SHA-512 as FIPS 180-4 gives them, with a message in each
+// of a register's words. kernel_amd64.go says what each kernel computes.
 //
 // Operands are in Go's order, with the destination last.
 package main
 
 import (
+	"math"
 	"math/big"
 
 	"github.com/mmcloughlin/avo/attr"
@@ -26,16 +27,19 @@ type words []reg.VecVirtual
 
 func main() {
 	asm.ConstraintExpr("!purego")
-	initial, constants, swap := roots("initial", 2, 8), roots("constants", 3, 64), byteSwap()
-	sumKernel(initial, constants, swap)
-	pairKernel(initial, constants, swap)
+	initial, short, swap := roots("initial", 2, 8, 4), sha256(), byteSwap()
+	sumKernel(initial, short, swap)
+	pairKernel(initial, short.constants, swap)
 	extendedFeatures()
-	compressAVX512(constants)
-	compressAVX2(constants)
+	short.compressAVX512("compressAVX512")
+	short.compressAVX2("compressAVX2")
+	long := sha512()
+	long.compressAVX512("compressLongAVX512")
+	long.compressAVX2("compressLongAVX2")
 	asm.Generate()
 }
 
-func sumKernel(initial, constants, swap op.Mem) {
+func sumKernel(initial op.Mem, hash *hash, swap op.Mem) {
 	asm.TEXT("sum", attr.NOSPLIT, "func(sums, messages, blocks *byte, most int, twice bool)")
 	messages := op.Mem{Base: asm.Load(asm.Param("messages"), asm.GP64())}
 	blocks := op.Mem{Base: asm.Load(asm.Param("blocks"), asm.GP64())}
@@ -68,7 +72,7 @@ func sumKernel(initial, constants, swap op.Mem) {
 
 	asm.Label("compress")
 	state := load(sums)
-	rounds(state, w, constants)
+	hash.rounds(state, w)
 	for i, x := range state {
 		before := asm.ZMM()
 		asm.VMOVDQU32(sums.Offset(vectorSize*i), before)
@@ -101,57 +105,6 @@ func sumKernel(initial, constants, swap op.Mem) {
 	}
 	asm.VZEROUPPER()
 	asm.RET()
-}
-
-// rounds runs all 64. The first 48 are a loop, so that the code is small enough to stay in the cache.
-func rounds(state, w words, constants op.Mem) {
-	k, left := op.Mem{Base: asm.GP64()}, asm.GP64()
-	asm.LEAQ(constants, k.Base)
-	asm.MOVQ(op.U32(3), left)
-	asm.Label("sixteen")
-	for i := range w {
-		round(state, i, w[i], k.Offset(4*i))
-		asm.VPADDD(sigma(w[(i+1)%16], 7, 18, 3, asm.VPSRLD), w[i], w[i])
-		asm.VPADDD(w[(i+9)%16], w[i], w[i])
-		asm.VPADDD(sigma(w[(i+14)%16], 17, 19, 10, asm.VPSRLD), w[i], w[i])
-	}
-	asm.ADDQ(op.U8(4*16), k.Base)
-	asm.DECQ(left)
-	asm.JG(op.LabelRef("sixteen"))
-	for i := range w {
-		round(state, i, w[i], k.Offset(4*i))
-	}
-}
-
-// round renames the working variables, where the standard moves them.
-func round(state words, i int, w reg.VecVirtual, k op.Mem) {
-	at := func(letter int) reg.VecVirtual { return state[(letter+16-i)%8] }
-	a, b, c, d, e, f, g, h := at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7)
-	asm.VPADDD_BCST(k, h, h)
-	asm.VPADDD(w, h, h)
-	asm.VPADDD(logic(choose, e, f, g), h, h)
-	asm.VPADDD(sigma(e, 6, 11, 25, asm.VPRORD), h, h)
-	asm.VPADDD(h, d, d)
-	t2 := logic(majority, a, b, c)
-	asm.VPADDD(sigma(a, 2, 13, 22, asm.VPRORD), t2, t2)
-	asm.VPADDD(t2, h, h)
-}
-
-func logic(table op.U8, x, y, z reg.VecVirtual) reg.VecVirtual {
-	result := asm.ZMM()
-	asm.VMOVDQA32(x, result)
-	asm.VPTERNLOGD(table, z, y, result)
-	return result
-}
-
-// sigma returns the exclusive or of two rotations of x, and of a third rotation or shift.
-func sigma(x reg.VecVirtual, first, second, third op.U8, last func(...op.Op)) reg.VecVirtual {
-	t := registers(3)
-	asm.VPRORD(first, x, t[0])
-	asm.VPRORD(second, x, t[1])
-	last(third, x, t[2])
-	asm.VPTERNLOGD(xor3, t[2], t[1], t[0])
-	return t[0]
 }
 
 // transpose returns the columns of 16 rows. It interleaves words, then pairs, then quarters twice.
@@ -195,20 +148,24 @@ func load(from op.Mem) words {
 	return state
 }
 
-// roots declares the first 32 bits of the fractional parts of a root of each of the first n primes.
-func roots(name string, degree int64, n int) op.Mem {
+// roots declares the first so many bytes of the fractional parts of a root of each of the first n primes.
+func roots(name string, degree int64, n, size int) op.Mem {
 	table := asm.GLOBL(name, attr.RODATA|attr.NOPTR)
 	for prime, i := big.NewInt(2), 0; i < n; prime.Add(prime, big.NewInt(1)) {
 		if !prime.ProbablyPrime(0) {
 			continue
 		}
-		scaled, root := new(big.Int).Lsh(prime, 32*uint(degree)), new(big.Int)
-		for bit := 40; bit >= 0; bit-- {
+		scaled, root := new(big.Int).Lsh(prime, uint(8*size)*uint(degree)), new(big.Int)
+		for bit := 8*size + 8; bit >= 0; bit-- {
 			if new(big.Int).Exp(root.SetBit(root, bit, 1), big.NewInt(degree), nil).Cmp(scaled) > 0 {
 				root.SetBit(root, bit, 0)
 			}
 		}
-		asm.DATA(4*i, op.U32(root.Uint64()))
+		if fraction := root.And(root, new(big.Int).SetUint64(math.MaxUint64)).Uint64(); size == 4 {
+			asm.DATA(size*i, op.U32(fraction))
+		} else {
+			asm.DATA(size*i, op.U64(fraction))
+		}
 		i++
 	}
 	return table
