@@ -54,26 +54,14 @@ type scriptParts struct {
 // markerSource derives the markers of a group. Its places are all in wallet 0.
 type markerSource struct {
 	chainCode [32]byte
+	serial    uint64 // tells it from the process's others, in [recent]
 
 	mu       sync.Mutex
 	branches map[uint32]*branch // a cache, by treasury
-	recent   []recentMarker     // a cache, by [Place.slot]
 }
 
 // keptBranches bounds that cache, at about 20 MB.
 const keptBranches = 1 << 17
-
-type recentMarker struct {
-	at  Place
-	key PublicKey
-}
-
-// recentBits gives four slots, of 44 bytes, to each input that a one-core signer may have between signing and assembling.
-const recentBits = 16
-
-func (p Place) slot() uint64 {
-	return (uint64(p.Treasury)<<32 | uint64(p.Index)) * 0x9e3779b97f4a7c15 >> (64 - recentBits)
-}
 
 // A branch is a treasury's extended key, and the marker of its index 0. It never changes.
 type branch struct {
@@ -96,7 +84,7 @@ func NewDeriver(witnessScript []byte, chainCode [32]byte) (*Deriver, error) {
 }
 
 func emptyDeriver(chainCode [32]byte) *Deriver {
-	return &Deriver{markerSource: &markerSource{chainCode: chainCode, branches: map[uint32]*branch{}}}
+	return &Deriver{markerSource: &markerSource{chainCode: chainCode, serial: markerSources.Add(1), branches: map[uint32]*branch{}}}
 }
 
 // With returns a deriver that also has the group's next wallet, whose witness script has no marker.
@@ -236,33 +224,6 @@ func (d *Deriver) appendScript(dst []byte, at Place, marker *PublicKey) []byte {
 		return append(dst, parts.witness...)
 	}
 	return append(append(append(dst, parts.before...), marker[:]...), parts.after...)
-}
-
-// recentMarkers is [markerSource.markers] for inputs. A signer that has signed one may have to assemble it too.
-func (d *markerSource) recentMarkers(places []Place) []PublicKey {
-	markers, unknown := make([]PublicKey, len(places)), make([]Place, 0, len(places))
-	d.mu.Lock()
-	if d.recent == nil {
-		d.recent = make([]recentMarker, 1<<recentBits)
-	}
-	for i, at := range places {
-		if r := &d.recent[at.slot()]; r.at == at {
-			markers[i] = r.key
-		} else {
-			unknown = append(unknown, at)
-		}
-	}
-	d.mu.Unlock()
-	derived := d.markers(unknown, tweaksInLanes, true)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for i, at := range places {
-		if markers[i] == (PublicKey{}) {
-			markers[i], derived = derived[0], derived[1:]
-			d.recent[at.slot()] = recentMarker{at, markers[i]}
-		}
-	}
-	return markers
 }
 
 // markers takes the second of BIP 32's steps for all places together. Each key is the root's plus a multiple of G, its tweak.

@@ -69,13 +69,16 @@ func TestMarkersAreThoseOfBIP32(t *testing.T) {
 
 func TestRememberedMarkersAreThoseOfTheirPlaces(t *testing.T) {
 	_, d := testDeriver(t)
+	other := emptyDeriver([32]byte{1})
 	rng, places := rand.New(rand.NewPCG(1, 1)), make([]Place, 600)
 	for range 3 { // some repeat, and some share a slot
 		for i := range places {
 			places[i] = Place{1 + rng.Uint32N(40), rng.Uint32N(40) << 20}
 		}
-		if !slices.Equal(d.recentMarkers(places), d.markers(places, tweaksByLibrary, false)) {
-			t.Fatal("they differ")
+		for _, group := range []*Deriver{d, other} {
+			if !slices.Equal(group.recentMarkers(places), group.markers(places, tweaksByLibrary, false)) {
+				t.Fatal("they differ")
+			}
 		}
 	}
 }
