@@ -29,9 +29,16 @@ var (
 	errBumpsSimulated = notBumped("the group follows the simulated ledger, where no payment is stuck")
 	errBumpsUnplanned = notBumped("the request has no transaction yet")
 	errBumpsPaused    = notBumped("the operators have paused payouts")
-	errTooManyBumps   = notBumped("the treasury has too many bumps at once; send it again")
-	errBumpsLater     = request.Errorf(request.CodeUndecided, "bump", "the treasury has too many bumps at once; send it again")
 )
+
+// errBumpsFull answers a bump that the epoch has no room for. Before [paidRateComesFirst] that is a verdict.
+func (a *account) errBumpsFull() *request.Error {
+	const why = "the treasury has too many bumps at once; send it again"
+	if a.agreed.has(paidRateComesFirst) {
+		return request.Errorf(request.CodeUndecided, "bump", why)
+	}
+	return notBumped(why)
+}
 
 // A bump has passed the checks that need no look at the mempool.
 type bump struct {
@@ -109,11 +116,12 @@ func (turn *bumpTurn) judge(b bump, p *pass) *request.Error {
 	if !a.agreed.has(paidRateComesFirst) {
 		turn.tried++
 		if turn.tried > maxBumps {
-			return errTooManyBumps
+			return a.errBumpsFull()
 		}
-		return a.bump(r, b.rate, p)
+		return a.bump(r, a.packageOf(r, b.rate, p), b.rate, p)
 	}
-	if _, _, paid := a.packageOf(r, b.rate, p); paid.reaches(b.rate) {
+	stuck := a.packageOf(r, b.rate, p)
+	if stuck.paid.reaches(b.rate) {
 		return nil
 	}
 	b.reply = nil
@@ -121,12 +129,12 @@ func (turn *bumpTurn) judge(b bump, p *pass) *request.Error {
 		return why
 	}
 	if turn.tried == maxBumps {
-		return errBumpsLater
+		return a.errBumpsFull()
 	}
 	turn.tried++
-	why := a.bump(r, b.rate, p)
-	if why == errTooManyBumps {
-		return errBumpsLater
+	why := a.bump(r, stuck, b.rate, p)
+	if why != nil && why.Code == request.CodeUndecided {
+		return why
 	}
 	if turn.verdicts == nil {
 		turn.verdicts = map[bump]*request.Error{}
@@ -135,15 +143,19 @@ func (turn *bumpTurn) judge(b bump, p *pass) *request.Error {
 	return why
 }
 
-// packageOf returns a request's unmined template, the last of its line of children, and what a miner who wants a rate
-// would count for them.
-func (a *account) packageOf(r record, rate bitcoin.Amount, p *pass) (l, last *link, paid cost) {
-	l = a.mempool(p).byID[r.txid()]
+// A stuckPackage is a request's unmined template, and the last of its line of children.
+type stuckPackage struct {
+	first, last *link
+	paid        cost // what a miner who wants some rate would count for them
+}
+
+func (a *account) packageOf(r record, rate bitcoin.Amount, p *pass) stuckPackage {
+	l := a.mempool(p).byID[r.txid()]
 	own, last := l.withChildren()
 	if a.lineIsEvicted(l, last) {
 		own, last = l.cost, l
 	}
-	return l, last, own.plus(l.cheapAncestors(rate, map[*link]bool{}))
+	return stuckPackage{l, last, own.plus(l.cheapAncestors(rate, map[*link]bool{}))}
 }
 
 func (c cost) reaches(rate bitcoin.Amount) bool { return c.fee >= rate*c.size }
@@ -159,8 +171,8 @@ func (a *account) leavesPlaces(l *link) bool {
 }
 
 // bump lifts a request's unmined template to a rate, or returns why not.
-func (a *account) bump(r record, rate bitcoin.Amount, p *pass) *request.Error {
-	l, last, paid := a.packageOf(r, rate, p)
+func (a *account) bump(r record, stuck stuckPackage, rate bitcoin.Amount, p *pass) *request.Error {
+	l, last, paid := stuck.first, stuck.last, stuck.paid
 	least := max(a.wantedRate(), a.agreed.market.floor.rate)
 	switch {
 	case paid.reaches(rate):
@@ -168,7 +180,7 @@ func (a *account) bump(r record, rate bitcoin.Amount, p *pass) *request.Error {
 	case rate < least: // see [account.childRates]
 		return notBumped("the group's own fee rate is %d now, and a child must pay at least that", least)
 	case last.txid == bitcoin.TxID{}:
-		return errTooManyBumps
+		return a.errBumpsFull()
 	case !a.leavesPlaces(l):
 		return errClusterFull
 	}
