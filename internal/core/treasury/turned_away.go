@@ -109,9 +109,12 @@ func (a Account) answerTo(s stray, at time.Time) request.Code {
 // HeldForFunds returns how many requests are held until the treasury gets a deposit. Those were never turned away: a
 // review, for one, looks at the funds only when it ends.
 func (a Account) HeldForFunds() uint64 {
-	n := a.backlog.line(forFunds).Len()
-	if exempt := a.backlog.line(forRoom); !a.limited() || exempt.amount > a.covered() {
+	n, exempt := a.backlog.line(forFunds).Len(), a.backlog.line(forRoom)
+	switch short := exempt.amount - a.covered(); {
+	case !a.limited() || exempt.least > a.covered():
 		n += exempt.Len()
+	case short > 0 && exempt.most > 0: // the others lack only volume, for their fees
+		n += min(exempt.Len(), uint64((short+exempt.most-1)/exempt.most))
 	}
 	return n
 }

@@ -80,3 +80,18 @@ func TestPlan7KeepsNoRequestThatLackedFunds(t *testing.T) {
 	turnAwayARun(t, w, request.CodeShortOfFunds, w.Step, bitcoin.MaxAmount/2)
 	require.Zero(t, must(w.First().TurnedAway(w.Time())))
 }
+
+func TestExemptRequestsThatLackOnlyVolumeAreNotCountedAsShortOfFunds(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, reviewing(time.Hour), limitTo(1e6, time.Hour))
+	depositCoins(w, 0, 11, 1e6)
+	sendApproved(w, 0, "first", 900_000)
+	for i := range 12 {
+		sendApproved(w, 0, fmt.Sprint(i), 900_000)
+	}
+	setPolicy(w, func(p *charter.Policy) {
+		p.VolumeLimit, p.Exempt = 100, []string{bitcoin.FormatAddress(bitcoin.Regtest, treasurytest.Payee)}
+	})
+	w.Settle(100)
+	require.EqualValues(t, 12, w.Summary().HeldRequests)
+	require.EqualValues(t, 1, w.First().HeldForFunds())
+}
