@@ -237,3 +237,15 @@ func TestANewPolicyAfterTheCloseKeepsNoPausedTreasuryFromItsSweep(t *testing.T) 
 		}
 	})
 }
+
+func TestATreasuryScreensForAMoveIfItDidAtTheClose(t *testing.T) {
+	w := groupUnder(treasury.Version, 2, screening)
+	carryOut(w, closeGroup)
+	w.Settle(100)
+	plain := w.Group.Charter.Policy
+	plain.ScreenDeposits, plain.Approvers = false, nil
+	carryOut(w, charter.Change{Action: charter.SetPolicy, Treasury: 1, Policy: &plain, EndsScreening: true})
+	if rulesIn(w, 1).Policy.ScreenDeposits || !must(w.Remains().Screens(1)) {
+		t.Error("a move would take the heir of treasury 1 for one that freezes nothing")
+	}
+}

@@ -247,9 +247,14 @@ func (r Remains) EachScreenedOf(n uint32, each func(Screened)) (err error) {
 	return nil
 }
 
-// Screens reports whether the last policy that the signer knew of a treasury has screen_deposits.
+// Screens reports whether the last policy that the signer knew of a treasury has screen_deposits, or the one that it handed over.
 func (r Remains) Screens(n uint32) (_ bool, err error) {
 	defer paged.Catch(&err)
+	if n < r.KnownTreasuries() {
+		if atClose, closed := r.t.peek(n).bequest(); closed && handover.ReadBequest(codec.NewReader(atClose.Content)).Policy.ScreenDeposits {
+			return true, nil
+		}
+	}
 	return r.book(n).Policy().ScreenDeposits, nil
 }
 
