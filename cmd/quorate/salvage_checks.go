@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -138,10 +139,10 @@ func checkInherited(ctx context.Context, cmd *cobra.Command, s session, command 
 	case succession.EndUnknown(c) && s.Number() == 0:
 		err = checkUnmarked(ctx, cmd, s, command)
 	}
-	if err != nil {
+	if _, ofKeys := errors.AsType[succession.Retired](err); err != nil && !ofKeys {
 		return fmt.Errorf("an id of the old group could be paid twice: %w", err)
 	}
-	return nil
+	return err
 }
 
 // checkSalvaged lets a successor that has missed its funds close, which may be its only way out.
@@ -161,10 +162,27 @@ func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session, resumes b
 		if err := checkUnpaid(ctx); err != nil {
 			return err
 		}
-		if err := checkEnded(ctx, cmd, nodes, s.Charter(), old); err != nil || !resumes {
+		if err := checkEnded(ctx, cmd, nodes, s.Charter(), old); err != nil {
+			return err
+		}
+		if err := checkNoneRetired(ctx, s, nodes); err != nil || !resumes {
 			return err
 		}
 		return succession.CheckArrived(ctx, old, nodes.own, s.Charter())
+	})
+}
+
+// checkNoneRetired reads each inherited treasury's policy, since the salvaged folder may have missed a change of seats.
+func checkNoneRetired(ctx context.Context, s session, nodes *ledgerNodes) error {
+	var earlier []*charter.Committee
+	for address := range strings.FieldsSeq(s.Charter().Predecessor.Lineage()) {
+		if old := nodes.committeeOf(address); old != nil {
+			earlier = append(earlier, old)
+		}
+	}
+	return succession.CheckPolicies(ctx, earlier, max(s.Charter().Predecessor.Treasuries, 1), func(ctx context.Context, n uint32) (*charter.Policy, error) {
+		_, rules, err := readRules(ctx, s, s.Treasury(n).RulesInForce)
+		return rules.Policy, err
 	})
 }
 

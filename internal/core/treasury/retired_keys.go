@@ -2,7 +2,6 @@ package treasury
 
 import (
 	"crypto/ed25519"
-	"slices"
 
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
@@ -35,7 +34,7 @@ func (a *account) followSeats() {
 	if !changed || a.woken > link.Base || a.backlog.waiting == 0 {
 		return
 	}
-	if slices.ContainsFunc(a.rules.Policy().Requesters, func(r charter.Requester) bool { return a.agreed.isVoid(r.Key) }) {
+	if a.agreed.has(retiredKeysVoid) && a.agreed.committee.HasRetired() { // the policy may have dropped the key since it sent a request
 		a.sift(served[:], forKey, func(r *record) bool { return a.agreed.isVoid(new(r.key())[:]) })
 	}
 }

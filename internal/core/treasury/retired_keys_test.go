@@ -89,3 +89,14 @@ func TestARetiredRequestersRequestsAreHeldAndNoSuccessorListsItsKey(t *testing.T
 		require.NoError(t, w.Group.Charter.CheckChange(charter.Change{Action: charter.SetPolicy, Policy: p}))
 	}
 }
+
+func TestARetiredKeysRequestIsHeldThoughThePolicyHadDroppedTheKey(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(10, 1e8), listingOperators, sharing10)
+	w.Settle(10)
+	require.Nil(t, sendAs(w, "signer6", request.Withdrawal{ID: "gathering", Script: treasurytest.Payee, Amount: 5000}).Err)
+	setPolicy(w, func(p *charter.Policy) { p.Requesters = p.Requesters[:len(p.Requesters)-1] })
+	require.Zero(t, w.Summary().HeldRequests)
+	giveSeat6ToHal(t, w, func(*treasury.Payload) {})
+	sendAs(w, requester, request.Withdrawal{ID: "other", Script: treasurytest.Payee, Amount: 5000})
+	require.EqualValues(t, 1, w.Summary().HeldRequests)
+}

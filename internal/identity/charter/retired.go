@@ -6,6 +6,11 @@ import (
 	"slices"
 )
 
+// HasRetired reports whether any identity has lost its seat.
+func (c *Committee) HasRetired() bool {
+	return c.previous != nil && (c.began.Seat != NoSeat || c.previous.HasRetired())
+}
+
 // WithoutRetired returns a policy for another group, which won't know whose identities this one has retired. Each of those
 // is replaced by a key that nobody has. To leave the entry out could loosen the policy: with no approver, all operators approve.
 // If there is none, the result is p itself.

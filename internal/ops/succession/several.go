@@ -34,6 +34,10 @@ func (ns numbers) String() string {
 // copyBequests writes all of a group's treasuries, and fails unless each is final. It returns [Summary.Outdated].
 func copyBequests(ctx context.Context, g Closing, w *handover.Writer, count uint32, progress func(int64)) (string, error) {
 	var outdated, unsettled numbers
+	bequeath := func(left *handover.Bequest) error {
+		left.Policy = g.Committee().WithoutRetired(left.Policy) // plan 7 doesn't; no seat changes after the close
+		return w.Bequeath(left)
+	}
 	for n := uint32(0); n < count; progress(0) {
 		page, err := readBequests(ctx, g, n)
 		if err != nil {
@@ -45,7 +49,7 @@ func copyBequests(ctx context.Context, g Closing, w *handover.Writer, count uint
 			}
 			if told.Unsettled {
 				unsettled = append(unsettled, n)
-			} else if err := withBequest(told.Content, w.Bequeath); err != nil {
+			} else if err := withBequest(told.Content, bequeath); err != nil {
 				return "", fmt.Errorf("treasury %d: %w", n, err)
 			}
 			n++

@@ -180,6 +180,9 @@ func Check(ctx context.Context, g Closing, successor *charter.Charter, progress 
 	if err == nil && told.Closed {
 		err = checkFirst(ctx, g, told, successor)
 	}
+	if err == nil {
+		err = checkNoneRetired(g.Committee(), &successor.Policy)
+	}
 	if err != nil {
 		return s, err
 	}
@@ -191,8 +194,11 @@ func Check(ctx context.Context, g Closing, successor *charter.Charter, progress 
 		}
 	}
 	if err == nil && s.Predecessor != successor.Predecessor {
-		return s, fmt.Errorf("the charter begins with %d requests and the digest %x, but this group's handover has %d and %x: don't accept it",
+		err = fmt.Errorf("the charter begins with %d requests and the digest %x, but this group's handover has %d and %x: don't accept it",
 			successor.Predecessor.Requests, successor.Predecessor.Digest, s.Requests, s.Digest)
+		if s.Treasuries > 0 && g.Committee().HasRetired() {
+			err = fmt.Errorf("%w. If release 0.7.0 wrote that handover, its policies list a retired identity; %s", err, foundAgain)
+		}
 	}
 	return s, err
 }
