@@ -1,15 +1,24 @@
 package bitcoin
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
 
+	"quorate/client"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/regtest"
+	"quorate/test/rig"
 )
 
 // startUnfunded goes on with a group that has no coin.
@@ -74,6 +83,92 @@ func (w *world) wantNoticedWithoutMarks() {
 
 	w.must(os.RemoveAll(w.File(0, "data")))
 	w.run(plain...)
+}
+
+// startAnew has release 0.6.0 found a group anew on used keys, which this release then runs. A customer pays the earlier
+// charter's address 7, and another the present charter's.
+func startAnew(t *testing.T) (*world, *wire.MsgTx) {
+	link, older := filepath.Join(t.TempDir(), "quorate"), rig.V060.Program(t)
+	require.NoError(t, os.Symlink(older, link))
+	w := startOn(t, [7]int{})
+	w.stop()
+	w.Group = w.found(regtest.Options{Name: "anew", Program: link, PlanVersion: 6})
+	late := wire.NewTxOut(coin, w.Script(0, 7))
+	w.replaceCharter()
+	for i := range w.Signers {
+		w.run("init", "--config", w.File(i, "signer.toml"), "--other-group-ended",
+			"--earlier-charter", w.File(0, "../earlier.toml"), "--earlier-data", w.File(i, "earlier-data"))
+	}
+	w.must(os.Remove(link))
+	w.must(os.Symlink(rig.Present.Program(t), link))
+	for _, signer := range w.Signers {
+		w.must(signer.Restart())
+	}
+	w.Client.Close()
+	var err error
+	w.Client, err = client.Open(filepath.Join(w.Dir, directory.FileName), w.Group.Name, w.Requester)
+	w.must(err)
+	w.Charter = w.Client.Charter()
+	deposit, err := w.chain.Pay(w.ctx, late, wire.NewTxOut(coin, w.Script(0, 7)))
+	w.must(err)
+	w.mine(depth)
+	w.must(regtest.Await(w.ctx, func() error { return w.has(func(b client.Balance) bool { return b.Balance > 0 }) }))
+	return w, deposit
+}
+
+func TestADepositToTheEarlierCharterCountsAfterAFoundingAnew(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the earlier charter's deposit is missing")
+	w, _ := startAnew(t)
+	w.pay("after") // so the whole block has been applied
+	if listed := w.as(0, "deposits", "--json"); strings.Count(listed, `"txid"`) != 2 {
+		t.Errorf("the earlier charter's deposit is missing:\n%s", listed)
+	}
+}
+
+// These are the steps in docs/upgrading.md.
+func TestADepositToTheEarlierCharterIsRecoveredByTheManualsSteps(t *testing.T) {
+	t.Parallel()
+	w, deposit := startAnew(t)
+	old := w.Group
+	listing, err := os.ReadFile(filepath.Join(w.Dir, directory.FileName))
+	w.must(err)
+	w.must(os.WriteFile(filepath.Join(w.Dir, "earlier-directory.toml"), bytes.ReplaceAll(listing, []byte("charter.toml"), []byte("earlier.toml")), 0o600))
+	stranded := w.run("ledger", "deposits", "--directory", "earlier-directory.toml", "--node", w.File(0, "signer.toml"))
+	require.Equal(t, 1, strings.Count(stranded, "at address 7 "), stranded)
+	require.Contains(t, stranded, deposit.TxID()+":0")
+
+	w.pay("before")
+	w.vote("succession", "close")
+	file := filepath.Join(w.Dir, "handover")
+	w.as(0, "succession", "export", file)
+	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: file, Requester: w.Requester})
+	w.vote("succession", "sweep", filepath.Join(successor.Dir, "charter.toml"))
+	for empty := regexp.MustCompile(`unspent +0 `); !empty.MatchString(w.as(0, "audit")); {
+		w.mine(1)
+	}
+	w.Group = successor
+	w.vote("resume")
+
+	w.Group = old
+	o := w.outsider("earlier.toml")
+	o.payee = successor.Script(0, 7)
+	recovery := o.take(deposit, 0, 7)
+	w.mine(depth)
+	w.awaitStall(0, "halted", recovery.TxID())
+
+	w.Group = successor
+	w.must(regtest.Await(w.ctx, func() error {
+		for line := range strings.Lines(w.as(0, "deposits", "--json")) {
+			if strings.Contains(line, recovery.TxID()) && strings.Contains(line, `"origin":"outside"`) {
+				return nil
+			}
+		}
+		return errors.New("the customer is not credited")
+	}))
+	w.pay("after")
+	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("before", client.Confirmed)))
+	w.as(0, "audit")
 }
 
 func TestNoSuccessorGoesOnThatStartsAfterItsFunds(t *testing.T) {

@@ -24,13 +24,15 @@ type outsider struct {
 	*world
 	ranged  []string // treasury 0's descriptors, by wallet
 	secrets map[string]*btcec.PrivateKey
+	payee   []byte
 }
 
-func (w *world) outsider() outsider {
-	o := outsider{world: w, secrets: map[string]*btcec.PrivateKey{}}
-	o.ranged = slices.DeleteFunc(strings.Fields(w.run("charter", "descriptors")), func(d string) bool { return !strings.Contains(d, "*") })
+func (w *world) outsider(charterFile ...string) outsider {
+	o := outsider{world: w, secrets: map[string]*btcec.PrivateKey{}, payee: append([]byte{0, 20}, make([]byte, 20)...)}
+	o.ranged = slices.DeleteFunc(strings.Fields(w.run(append([]string{"charter", "descriptors"}, charterFile...)...)), func(d string) bool { return !strings.Contains(d, "*") })
 	for operator := range 5 {
-		for _, word := range regexp.MustCompile(`\w+`).FindAllString(w.run("charter", "reveal-key", "--key", w.File(operator, "signer.key")), -1) {
+		revealed := w.run(append([]string{"charter", "reveal-key", "--key", w.File(operator, "signer.key")}, charterFile...)...)
+		for _, word := range regexp.MustCompile(`\w+`).FindAllString(revealed, -1) {
 			if wif, err := btcutil.DecodeWIF(word); err == nil {
 				o.secrets[hex.EncodeToString(wif.SerializePubKey())] = wif.PrivKey
 			}
@@ -71,7 +73,7 @@ func (o outsider) take(deposit *wire.MsgTx, wallet int, child uint32) *wire.MsgT
 	require.GreaterOrEqual(o, output, 0, "the descriptor of wallet %d gives another address", wallet)
 	tx := wire.NewMsgTx(2)
 	tx.AddTxIn(wire.NewTxIn(&wire.OutPoint{Hash: deposit.TxHash(), Index: uint32(output)}, nil, wire.TxWitness{nil}))
-	tx.AddTxOut(wire.NewTxOut(coin-5000, append([]byte{0, 20}, make([]byte, 20)...)))
+	tx.AddTxOut(wire.NewTxOut(coin-5000, o.payee))
 	hashes := txscript.NewTxSigHashes(tx, txscript.NewCannedPrevOutputFetcher(bitcoin.P2WSH(script), coin))
 	for _, secret := range secrets {
 		signature, err := txscript.RawTxInWitnessSignature(tx, hashes, 0, coin, script, txscript.SigHashAll, secret)
