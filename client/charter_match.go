@@ -15,3 +15,12 @@ func (c *Client) RunsCharter(ctx context.Context, signer int) (bool, error) {
 	answer, err := readVia(ctx, c, signer, asking[wire.CharterMatch](question).try())
 	return answer.Same, err
 }
+
+// Barred says whether an address is in a wallet that is closed or closing, if the group knows.
+type Barred = wire.Barred
+
+// Bars asks the group that of an address. It takes any key.
+func (c *Client) Bars(ctx context.Context, address string) (Barred, error) {
+	fingerprint := c.charter.Fingerprint()
+	return agreed[Barred](ctx, c, message{path: "barred", query: url.Values{"fingerprint": {hex.EncodeToString(fingerprint[:])}, "address": {address}}})
+}

@@ -6,51 +6,129 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/spf13/cobra"
+
+	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
 	"quorate/internal/ops/members"
 	"quorate/internal/ops/succession"
+	"quorate/internal/server/api/wire"
 )
 
-const endedFlag = "ended"
+const endedFlag, successorFlag = "ended", "successor"
 
-// checkOtherGroupsTake fails if a retirement's address is one at which another group of the directory credits nothing, or may be.
-func (v *vote) checkOtherGroupsTake(ctx context.Context) error {
-	all, _, err := v.loadDirectory()
+// withNeighbourFlags gives the flags of [vote.checkOtherGroupsTake] to a command whose vote names an address.
+func withNeighbourFlags(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().String(successorFlag, "", "a `folder` with the directory of this group's successor, if your own doesn't list that")
+	if cmd.Flags().Lookup(endedFlag) == nil {
+		cmd.Flags().StringSlice(endedFlag, nil, "the `address` of another group whose signers have stopped for good, and so are not asked")
+	}
+	return cmd
+}
+
+// checkOtherGroupsTake fails if an address is one at which another group credits nothing, or may be.
+func (v *vote) checkOtherGroupsTake(ctx context.Context, address string) error {
+	own := v.Charter()
+	script, _ := bitcoin.ParseAddress(own.Network, address) // the change has passed its check
+	if !bitcoin.IsP2WSH(script) {
+		return nil
+	}
+	listed, err := v.knownGroups()
 	if err != nil {
 		return err
 	}
-	own := v.Charter()
 	ended, _ := v.cmd.Flags().GetStringSlice(endedFlag)
-	for _, t := range all.Treasuries {
+	for _, t := range listed {
 		if t.Charter.Predecessor.Salvage != "" {
 			ended = append(ended, t.Charter.Predecessor.Address)
 		}
 	}
 	var neighbours []succession.Neighbour
 	addresses := map[string]string{}
-	for _, t := range all.Treasuries {
+	for _, t := range listed {
 		if t.Charter.Address() == own.Address() || t.Charter.Network != own.Network {
 			continue
 		}
-		n := succession.Neighbour{Name: t.Name, Ended: slices.Contains(ended, t.Charter.Address())}
-		n.Members = func(ctx context.Context) (*charter.Committee, error) {
-			if n.Ended {
-				return t.Committee(), nil
-			}
+		n := succession.Neighbour{Name: t.Name, Bars: func(ctx context.Context) (bool, error) {
 			ctx, cancel := context.WithTimeout(ctx, v.timeout)
 			defer cancel()
-			return members.Present(ctx, t, 0)
+			return members.Bars(ctx, t, address)
+		}}
+		if addresses[n.Name] != "" { // two directories may use one name
+			n.Name = t.Charter.Address()
 		}
-		neighbours, addresses[t.Name] = append(neighbours, n), t.Charter.Address()
+		if slices.Contains(ended, t.Charter.Address()) {
+			n.Ended = t.Committee()
+		}
+		neighbours, addresses[n.Name] = append(neighbours, n), t.Charter.Address()
 	}
-	script, _ := bitcoin.ParseAddress(own.Network, v.change.Successor) // the change has passed its check
 	err = succession.CheckDestination(ctx, script, neighbours)
 	if silent, ok := errors.AsType[succession.Unasked](err); ok {
 		err = fmt.Errorf("%w\nRun this again once that group answers. Only if its signers have stopped for good, give --%s %s", err, endedFlag, addresses[silent.Name])
 	}
+	if err == nil {
+		err = v.checkSuccessorKnown(ctx, address, listed, ended)
+	}
 	if err != nil {
 		return classify(fmt.Errorf("nothing was approved: %w", err))
+	}
+	return nil
+}
+
+// knownGroups returns those in the voter's directory, and in the successor's if it has named that.
+func (v *vote) knownGroups() ([]*directory.Treasury, error) {
+	own, _, err := v.loadDirectory()
+	if err != nil {
+		return nil, err
+	}
+	listed := slices.Clone(own.Treasuries)
+	dir, _ := v.cmd.Flags().GetString(successorFlag)
+	if dir == "" {
+		return listed, nil
+	}
+	path, err := (&treasuryFlags{dir: dir}).directoryFile()
+	if err != nil {
+		return nil, err
+	}
+	theirs, err := directory.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range theirs.Treasuries {
+		if _, err := own.Find(t.Charter.Address()); err != nil {
+			listed = append(listed, t)
+		}
+	}
+	return listed, nil
+}
+
+// checkSuccessorKnown fails if the group has voted to sweep to a successor, and the voter could not ask that about an address.
+func (v *vote) checkSuccessorKnown(ctx context.Context, address string, listed []*directory.Treasury, ended []string) error {
+	rules, err := ask(ctx, v.session, v.RulesInForce)
+	if err != nil || !rules.Closed {
+		return err
+	}
+	swept, successor := v.Client, ""
+	if rules.OneOfSeveral {
+		swept = v.Treasury(client.All)
+	}
+	_, err = hasEnacted(ctx, v.session, swept, func(change wire.PendingChange) bool {
+		if change.Action == charter.Sweep.String() {
+			successor = change.Successor
+		}
+		return successor != ""
+	})
+	switch {
+	case err != nil || successor == "":
+		return err
+	case slices.ContainsFunc(listed, func(t *directory.Treasury) bool { return t.Charter.Address() == successor }):
+	case !slices.Contains(ended, successor):
+		return fmt.Errorf("the address may be in a wallet that this group's successor has closed, and the directory doesn't list that group. "+
+			"Name a folder of the successor with --%s. Only if its signers have stopped for good, give --%s %s", successorFlag, endedFlag, successor)
+	case address == successor:
+		return errors.New("the address is that of the successor, which has ended, so the funds would be lost")
 	}
 	return nil
 }

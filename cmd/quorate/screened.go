@@ -89,7 +89,7 @@ In a pause, the transaction waits for the resume.`,
 	}
 	to := cmd.Flags().String("to", "", "`address` that gets the coin")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
-	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
+	return approvalCommand(withNeighbourFlags(cmd), func(s session, now review.Rules, args []string) (charter.Change, error) {
 		script, err := bitcoin.ParseAddress(s.Charter().Network, *to)
 		if err != nil {
 			return charter.Change{}, usageError("--to: %v", err)

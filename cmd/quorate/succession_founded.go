@@ -32,12 +32,12 @@ func checkTakesFunds(ctx context.Context, own *directory.Directory, successor *c
 	if listed.Charter.Fingerprint() != successor.Fingerprint() {
 		return fmt.Errorf("the directory lists %s with another charter than %s, which its signers run; replace that file", listed.Name, path)
 	}
-	present, err := members.Present(ctx, listed, 0)
+	barred, err := members.Bars(ctx, listed, successor.Address())
 	if err != nil {
-		return classify(err)
+		return classify(fmt.Errorf("the successor may not take the funds: %w", err))
 	}
-	if present.Open() > 0 {
-		return errors.New("the successor has closed wallet 0, so it would not be credited with these funds; send them to its present address, " +
+	if barred {
+		return errors.New("the successor has closed wallet 0, or is closing it, so it would not be credited with these funds; send them to its present address, " +
 			"with 'quorate treasury retire --to' if this group still runs, and otherwise with ordinary wallets")
 	}
 	return nil

@@ -59,7 +59,7 @@ If the address could be a group's, every other group in the directory is asked w
 		Args: cobra.NoArgs,
 	}
 	to := cmd.Flags().String("to", "", "`address` that gets the funds")
-	cmd.Flags().StringSlice(endedFlag, nil, "the `address` of a group in the directory whose signers have stopped for good, and so are not asked")
+	withNeighbourFlags(cmd)
 	return approvalCommand(withInheritedChecks(cmd), func(s session, now review.Rules, _ []string) (charter.Change, error) {
 		if *to == "" || s.treasury == "" {
 			return charter.Change{}, usageError("name the treasury with --treasury, and where its funds go with --to")

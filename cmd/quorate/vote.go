@@ -173,7 +173,10 @@ func (v *vote) prepare(ctx context.Context) (err error) {
 		err = v.checkSweepStaysOpen(ctx)
 	}
 	if err == nil && !v.done && v.change.Action == charter.Retire {
-		err = v.checkOtherGroupsTake(ctx)
+		err = v.checkOtherGroupsTake(ctx, v.change.Successor)
+	}
+	if err == nil && !v.done && v.change.Action == charter.SendBack {
+		err = v.checkOtherGroupsTake(ctx, v.change.Returns.To)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -9,6 +10,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
 )
@@ -46,8 +48,24 @@ func chooseClosure(cmd *cobra.Command) chooser {
 		if s.namesOneTreasury() {
 			return charter.Change{}, usageError("a wallet closes for all the group's treasuries at once, so name the group, and not %s", s.treasury)
 		}
-		return charter.Change{Action: charter.Amend, Version: now.Version, Replaces: &p}, nil
+		own := p
+		own.Cleared = saysCleared(s, now, p)
+		return charter.Change{Action: charter.Amend, Version: now.Version, Replaces: &own}, nil
 	}
+}
+
+// saysCleared reports whether a closing states that the earlier groups' sweeps were checked, as [vote.checkForebears] will see to.
+// It doesn't under plan 7, which would ignore such a vote.
+func saysCleared(s session, now review.Rules, p charter.Replacement) bool {
+	if !s.Charter().IsSuccessor() {
+		return false
+	} else if now.Replaces != nil { // it may be this very change
+		return now.Replaces.Cleared
+	}
+	p.Cleared = true
+	_, err := readPreview(root.Context(), s, charter.Change{Action: charter.Amend, Treasury: charter.Group, Version: now.Version, Replaces: &p})
+	no, answered := errors.AsType[*client.Error](err)
+	return !answered || no.Code != request.CodeInvalidApproval
 }
 
 func fleetWalletClose(dir *string) *cobra.Command {

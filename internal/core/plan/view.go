@@ -45,6 +45,7 @@ type queries interface {
 	Recorded(b *request.Batch, item int) bool
 	AnswerOld(number uint64, w *request.Withdrawal) (request.Answer, error)
 	Itemize(*request.Record) error
+	Bars(script []byte) (barred, known bool, err error)
 	Uncredited(setAside bool, after uint64, limit int) (treasury.UncreditedPage, error)
 	Cursor() uint64
 	Events(after, until uint64, f treasury.Filter, limit int) (events []treasury.Event, next uint64, err error)

@@ -1,9 +1,6 @@
 package treasury
 
 import (
-	"bytes"
-	"slices"
-
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/treasury/paged"
 )
@@ -18,34 +15,10 @@ import (
 //
 // The way out for a held request is a cancel, and for a sweep or a return another vote. A repeal of the closing lifts the bar.
 
-const (
-	// A wallet's list is spread over so many pages, by the start of each script's hash. An entry has the next bytes.
-	listBits, listEntry = 12, 12
-	hashStart           = 2 // in a P2WSH script
-)
-
-func listedAs(wallet int, script []byte) (page paged.Key, entry []byte) {
-	hash := script[hashStart:]
-	bucket := (uint64(hash[0])<<8 | uint64(hash[1])) % (1 << listBits)
-	return paged.Key{Space: spaceRoster, Part: partBarred, Page: uint64(wallet)<<listBits | bucket}, hash[2:][:listEntry]
-}
-
-func hasEntry(page, entry []byte) bool {
-	for other := range slices.Chunk(page, listEntry) {
-		if bytes.Equal(other, entry) {
-			return true
-		}
-	}
-	return false
-}
-
-// listAddresses enters some of the group's addresses. An earlier vote, which was repealed, may have entered them already.
+// listAddresses enters some of the group's addresses.
 func (g *group) listAddresses(places []bitcoin.Place) {
 	for i, witness := range g.committee.Deriver().WitnessScripts(places) {
-		key, entry := listedAs(places[i].Wallet(), bitcoin.P2WSH(witness))
-		if page := g.records.store.Find(key); !hasEntry(page, entry) {
-			g.records.store.Set(key, slices.Concat(page, entry))
-		}
+		g.wallets.survey.entries.add(g.records.store, places[i].Wallet(), bitcoin.P2WSH(witness))
 	}
 }
 
@@ -55,7 +28,7 @@ func (v *survey) lists(s *paged.Store, script []byte) bool {
 		return false
 	}
 	for wallet := range v.barred {
-		if key, entry := listedAs(wallet, script); hasEntry(s.Find(key), entry) {
+		if v.entries.has(s, wallet, script) {
 			return true
 		}
 	}
@@ -75,7 +48,19 @@ func (a *account) bars(script []byte) bool {
 	return w.survey.lists(a.records.store, script)
 }
 
-// barBelow moves the bar.
+// Bars reports whether a script is in one of the group's wallets that is closed or closing. It is for the operators of another
+// group, who may be about to pay it. No answer is known until those are listed, which no earlier plan does.
+func (t *Treasury) Bars(script []byte) (barred, known bool, err error) {
+	defer paged.Catch(&err)
+	g := t.group()
+	v := &g.wallets.survey
+	if v.lists(g.records.store, script) {
+		return true, true, nil
+	}
+	return false, v.barred >= max(g.wallets.open, g.closing.closingBelow()) && !v.owesAdded(), nil
+}
+
+// barBelow moves the bar, or has it take in further addresses.
 func (t *Treasury) barBelow(wallet int) {
 	g := t.group()
 	g.wallets.survey.barred, g.wallets.survey.barredAt = wallet, g.epoch

@@ -133,6 +133,79 @@ func TestTheGroupNeverPaysItsOwnClosedWallet(t *testing.T) {
 	}
 }
 
+// wantDenied sends a withdrawal to each place in wallet 0.
+func (c *closer) wantDenied(places ...bitcoin.Place) {
+	c.t.Helper()
+	for _, at := range places {
+		got := sendAs(c.World, requester, request.Withdrawal{ID: fmt.Sprint(at), Script: c.script(at), Amount: 1e6})
+		require.Equal(c.t, request.CodeAddressDenied, got.Refusal, at)
+	}
+}
+
+func TestAClosedWalletIsBarredPastItsFirstMillionAddresses(t *testing.T) {
+	const last = 1<<20 + 5000
+	c := newCloser(t, 8, 1)
+	setPolicy(c.World, func(p *charter.Policy) { p.Addresses = last })
+	c.vote(0)
+	require.True(t, c.closesWithin(600, func() {}))
+	c.wantDenied(bitcoin.Place{Index: 1}, bitcoin.Place{Index: 1 << 19}, bitcoin.Place{Index: last})
+}
+
+func TestAddressesThatAreAddedAfterAClosingAreBarredToo(t *testing.T) {
+	const last = 5000 // which takes three epochs
+	c := newCloser(t, 8, 1, sharing10)
+	c.close(0)
+	sendAs(c.World, requester, request.Withdrawal{ID: "early", Script: c.script(bitcoin.Place{Index: last}), Amount: 1e6})
+	setPolicy(c.World, func(p *charter.Policy) { p.Addresses = last })
+	c.Create(2, &c.Group.Charter.Policy)
+	for range 5 {
+		c.Step()
+		restart(c.World)
+	}
+	c.wantDenied(bitcoin.Place{Index: 11}, bitcoin.Place{Treasury: 1}, bitcoin.Place{Treasury: 2, Index: 10})
+	require.Contains(t, c.status("early").Waiting, "closed or closing")
+	for index := range uint32(last + 2) {
+		barred, known, err := c.Bars(c.script(bitcoin.Place{Index: index}))
+		require.NoError(t, err)
+		require.True(t, known && barred == (index <= last), index)
+	}
+}
+
+func TestAGroupSaysThatAnAddressIsOpenOnlyIfItKnows(t *testing.T) {
+	for _, plan := range []int{7, 8} {
+		c := newCloser(t, plan, 1)
+		setPolicy(c.World, func(p *charter.Policy) { p.Addresses = 200_000 })
+		says := func() [2]bool {
+			barred, known, err := c.Bars(c.script(bitcoin.Place{Index: 200_000}))
+			require.NoError(t, err)
+			return [2]bool{barred, known}
+		}
+		require.Equal(t, [2]bool{false, true}, says())
+		c.Carry(amending(&charter.Replacement{Closes: charter.Closure{Below: 1}}))
+		for !c.Closing().Voted {
+			c.Step()
+		}
+		require.Equal(t, [2]bool{false, false}, says())
+		c.settle()
+		require.Equal(t, [2]bool{plan == 8, plan == 8}, says())
+		c.repeal()
+		require.Equal(t, [2]bool{false, true}, says())
+	}
+}
+
+func TestASuccessorClosesNoWalletUnlessItsVotersHaveCheckedTheEarlierSweeps(t *testing.T) {
+	for _, plan := range []int{7, 8} {
+		w := succeed(t, groupUnder(plan, 1), 4)
+		beginWallet(t, w, func() {}, 0)
+		w.Settle(100)
+		for _, cleared := range []bool{plan == 7, plan == 8} {
+			carryOut(w, amending(&charter.Replacement{Closes: charter.Closure{Below: 1}, WriteOff: 10e8, Cleared: cleared}))
+			require.Equal(t, cleared == (plan == 8), w.Closing().Voted, "under plan %d", plan)
+		}
+		require.Equal(t, plan == 8, w.Closing().Replaces.Cleared)
+	}
+}
+
 func sharing10(c *charter.Charter) { c.Policy.ShareUpTo, c.Policy.ShareWait = 10, time.Hour }
 
 func TestARequestThatAClosingHoldsIsPaidAfterItsRepeal(t *testing.T) {

@@ -71,6 +71,7 @@ func (t *Treasury) watch(n, from, to uint32) {
 	r := &t.group().roster
 	r.addresses += uint64(to - from)
 	r.ranges.Push(ledger.Range{Treasury: n, Addresses: to, From: t.Horizon()})
+	t.group().wallets.survey.noteAdded(t.store, addressRun{n, from, to})
 }
 
 // Ranges returns what the ledger must watch beside the charter's address, from the nth range on. The list

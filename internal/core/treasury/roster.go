@@ -56,6 +56,7 @@ const (
 	partLate       = partArrivals + 44
 	partUncredited = partArrivals + 45
 	partSetAside   = partArrivals + 46
+	partAddedRuns  = partArrivals + 47
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}

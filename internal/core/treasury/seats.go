@@ -36,6 +36,11 @@ func (t *Treasury) objectionToReplace(p *charter.Replacement) *request.Error {
 		return request.Errorf(request.CodeInvalidApproval, "change",
 			"this change would stop payments, since too few of the other signers are at work; bring back or replace %s first", strings.Join(silent, " or "))
 	}
+	if p.Closes.Below > 0 && g.has(closingsCleared) && t.charter.IsSuccessor() && !p.Cleared {
+		return request.Errorf(request.CodeInvalidApproval, "change",
+			"an earlier group may still sweep to the wallets that would close, and this vote doesn't say that its sweeps were checked; "+
+				"propose it again with 'quorate wallet close' of the signers' release")
+	}
 	return nil
 }
 

@@ -11,6 +11,8 @@ import (
 
 // Before wallets close, a *survey* makes sure that the group itself sends nothing more there. It goes through the stages
 // below, a bounded step in each epoch. A group that has closed wallets under an earlier plan only has their addresses listed.
+//
+// A later vote can add treasuries and deposit addresses. An outdated back end gives those out in a closed wallet, so they are listed too.
 
 // A surveyStage is stored.
 type surveyStage int
@@ -22,14 +24,8 @@ const (
 	checkingFlights              // it stops at an earlier template that pays a barred address, until that is confirmed
 )
 
-const (
-	// One epoch derives about so many addresses, wakes so many treasuries, or reads so many templates.
-	surveyAddresses, surveyTreasuries, surveyTemplates = 2048, 256, 4096
-
-	// MaxBarredAddresses is how many deposit addresses of each wallet are listed, beside the homes of all treasuries.
-	// A payment to a further one passes for a stranger's, and is recorded as uncredited when it arrives.
-	MaxBarredAddresses = 1 << 20
-)
+// One epoch derives about so many addresses, wakes so many treasuries, or reads so many templates.
+const surveyAddresses, surveyTreasuries, surveyTemplates = 2048, 256, 4096
 
 // survey is zero, and has no page, until a group under [closedAreBarred] has wallets that are closed or closing.
 type survey struct {
@@ -40,15 +36,19 @@ type survey struct {
 	stopped bool // the stage waits for something
 
 	treasury, index uint32 // the next that the stage looks at
-	listed          uint32 // deposit addresses
 	flights         Span   // the templates that are left to check
+
+	entries addressLists
+	added   Span // the pages of the runs of addresses that votes have added since, and that are yet to be listed
 
 	barred   int    // the wallets below this one are
 	barredAt uint64 // the last epoch that moved the bar
 	passed   bool   // the closing point: see close_wallet.go
 }
 
-func (v *survey) busy() bool { return v.stage != surveyDone && !v.stopped }
+func (v *survey) busy() bool { return v.stage != surveyDone && !v.stopped || v.owesAdded() }
+
+func (v *survey) owesAdded() bool { return v.added.From < v.added.To }
 
 // awaits says why a closing has not reached its closing point.
 func (v *survey) awaits() ClosureWait {
@@ -82,6 +82,10 @@ func (t *Treasury) surveyOn() {
 		t.barBelow(v.below)
 		v.stage, v.treasury, v.flights = checkingSweeps, 0, Span{0, g.flights.next}
 	}
+	if v.stage != listingAddresses && v.owesAdded() {
+		g.listAdded()
+		t.barBelow(v.barred)
+	}
 	if v.stage > listingAddresses && closing == 0 {
 		v.stage = surveyDone
 	}
@@ -97,7 +101,7 @@ func (t *Treasury) surveyOn() {
 func (t *Treasury) beginSurvey() {
 	g := t.group()
 	v, kept := &g.wallets.survey, min(g.wallets.survey.barred, g.wallets.open)
-	*v = survey{below: max(g.wallets.open, g.closing.closingBelow())}
+	*v = survey{below: max(g.wallets.open, g.closing.closingBelow()), entries: v.entries, added: v.added}
 	if kept < v.below {
 		v.stage = listingAddresses
 	}
@@ -116,24 +120,69 @@ func (t *Treasury) listSome() bool {
 	}
 	v := &g.wallets.survey
 	var places []bitcoin.Place
-	add := func(index uint32) {
-		for wallet := v.barred; wallet < v.below; wallet++ {
-			places = append(places, bitcoin.Place{Treasury: v.treasury, Index: index}.In(wallet))
-		}
-	}
 	for end := min(v.treasury+surveyTreasuries, g.roster.count); v.treasury < end && len(places) < surveyAddresses; {
-		add(v.index)
-		if v.treasury == 0 && v.index == 1 {
-			add(bitcoin.ChildZero)
-		}
-		if v.index < t.wake(v.treasury).rules.Policy().Addresses && v.listed < MaxBarredAddresses {
-			v.index, v.listed = v.index+1, v.listed+1
-		} else {
+		run := addressRun{v.treasury, v.index, t.wake(v.treasury).rules.Policy().Addresses}
+		places = run.take(places, v.barred, v.below)
+		if v.index = run.next; run.done() {
 			v.treasury, v.index = v.treasury+1, 0
 		}
 	}
 	g.listAddresses(places)
 	return v.treasury == g.roster.count
+}
+
+// An addressRun is some of a treasury's indexes, up to and including the last.
+type addressRun struct{ treasury, next, last uint32 }
+
+func (r *addressRun) done() bool { return r.next > r.last }
+
+// take appends the run's next places in the wallets from one number and below another, until an epoch has its share.
+func (r *addressRun) take(places []bitcoin.Place, from, below int) []bitcoin.Place {
+	for ; !r.done() && len(places) < surveyAddresses; r.next++ {
+		for wallet := from; wallet < below; wallet++ {
+			places = append(places, bitcoin.Place{Treasury: r.treasury, Index: r.next}.In(wallet))
+			if r.treasury == 0 && r.next == 1 {
+				places = append(places, bitcoin.Place{Index: bitcoin.ChildZero}.In(wallet))
+			}
+		}
+	}
+	return places
+}
+
+func addedKey(n uint64) paged.Key { return paged.Key{Space: spaceRoster, Part: partAddedRuns, Page: n} }
+
+func (r *addressRun) save(s *paged.Store, n uint64) {
+	s.Set(addedKey(n), appendNumbers(nil, uint64(r.treasury), uint64(r.next), uint64(r.last)))
+}
+
+// noteAdded follows a vote that adds addresses.
+func (v *survey) noteAdded(s *paged.Store, run addressRun) {
+	if v.below > 0 {
+		run.save(s, v.added.To)
+		v.added.To++
+	}
+}
+
+// listAdded enters some of those in the lists of the wallets that are barred.
+func (g *group) listAdded() {
+	v, s := &g.wallets.survey, g.records.store
+	var places []bitcoin.Place
+	for turn := 0; turn < surveyAddresses && v.owesAdded() && len(places) < surveyAddresses; turn++ {
+		var run addressRun
+		s.Read(addedKey(v.added.From), func(r *codec.Reader) {
+			run = addressRun{uint32(r.Int(charter.MaxTreasuries)), uint32(r.Int(charter.MaxAddresses)), uint32(r.Int(charter.MaxAddresses))}
+		})
+		if v.barred > 0 { // or the closing was repealed
+			places = run.take(places, 0, v.barred)
+		}
+		if v.barred > 0 && !run.done() {
+			run.save(s, v.added.From)
+			break
+		}
+		s.Delete(addedKey(v.added.From))
+		v.added.From++
+	}
+	g.listAddresses(places)
 }
 
 // checkSomeSweeps reports whether no treasury sweeps to a barred address. No later vote can name one.
@@ -176,7 +225,10 @@ func (v *survey) save(s *paged.Store) {
 	if *v == (survey{}) {
 		return
 	}
-	page := appendNumbers(nil, uint64(v.below), v.vote, uint64(v.stage), uint64(v.treasury), uint64(v.index), uint64(v.listed))
+	page := appendNumbers(nil, uint64(v.below), v.vote, uint64(v.stage), uint64(v.treasury), uint64(v.index), v.added.From, v.added.To)
+	for _, entries := range v.entries {
+		page = appendNumbers(page, uint64(entries))
+	}
 	page = appendNumbers(page, v.flights.From, v.flights.To, uint64(v.barred), v.barredAt)
 	s.Set(surveyKey, codec.AppendBool(codec.AppendBool(page, v.stopped), v.passed))
 }
@@ -184,7 +236,10 @@ func (v *survey) save(s *paged.Store) {
 func (v *survey) load(s *paged.Store) {
 	s.ReadIfAny(surveyKey, func(r *codec.Reader) {
 		v.below, v.vote, v.stage = r.Int(bitcoin.MaxWallets-1), r.Uvarint(), surveyStage(r.Int(int(checkingFlights)))
-		v.treasury, v.index, v.listed = uint32(r.Int(charter.MaxTreasuries)), uint32(r.Int(math.MaxUint32)), uint32(r.Int(MaxBarredAddresses))
+		v.treasury, v.index, v.added = uint32(r.Int(charter.MaxTreasuries)), uint32(r.Int(math.MaxUint32)), Span{r.Uvarint(), r.Uvarint()}
+		for wallet := range v.entries {
+			v.entries[wallet] = uint32(r.Int(math.MaxUint32))
+		}
 		v.flights, v.barred, v.barredAt = Span{r.Uvarint(), r.Uvarint()}, r.Int(v.below), r.Uvarint()
 		v.stopped, v.passed = r.Bool(), r.Bool()
 	})

@@ -97,6 +97,8 @@ func (p *Replacement) checkClosure() error {
 	switch closes := p.Closes != (Closure{}); {
 	case p.WriteOff < 0 || p.WriteOff > bitcoin.MaxAmount || p.WriteOff > 0 && !closes:
 		return errors.New("a write-off is from 0 to all bitcoin, and comes only with the closing of a wallet")
+	case p.Cleared && !closes:
+		return errors.New("only a vote that closes a wallet speaks of earlier groups' sweeps")
 	case closes && (p.Closes.From != 0 || p.Exposed):
 		return errors.New("a vote that closes a wallet names only the wallet and the write-off")
 	}

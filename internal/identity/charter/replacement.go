@@ -27,6 +27,9 @@ type Replacement struct {
 	// Closes is the wallets that close, and WriteOff the most that the voters give up in them.
 	Closes   Closure
 	WriteOff bitcoin.Amount
+	// Cleared says that the voters have found that no earlier group sweeps to the wallets that close. Plan 8 demands that of
+	// a successor, and no program before it sets it. It is encoded in the place of Exposed, which no closing has.
+	Cleared bool
 }
 
 // NoSeat stands for the seat that changes its identity, where none does.
@@ -58,7 +61,7 @@ func (p *Replacement) Append(dst []byte) []byte {
 	for _, card := range p.Cards() {
 		dst = card.append(dst)
 	}
-	dst = codec.AppendBool(appendWallets(dst, p.NewWallet, p.Closes), p.Exposed)
+	dst = codec.AppendBool(appendWallets(dst, p.NewWallet, p.Closes), p.Exposed || p.Cleared)
 	if p.Closes != (Closure{}) {
 		dst = codec.AppendUvarint(dst, uint64(p.WriteOff))
 	}
@@ -81,7 +84,7 @@ func ReadReplacement(r *codec.Reader) *Replacement {
 	p.NewWallet, p.Closes = readWallets(r)
 	p.Exposed = r.Bool()
 	if p.Closes != (Closure{}) {
-		p.WriteOff = bitcoin.Amount(r.Uvarint())
+		p.Exposed, p.Cleared, p.WriteOff = false, p.Exposed, bitcoin.Amount(r.Uvarint())
 	}
 	return p
 }
@@ -89,8 +92,12 @@ func ReadReplacement(r *codec.Reader) *Replacement {
 // Check says why the committee can't make a replacement. The plan asks before it counts a vote.
 func (c *Committee) Check(p *Replacement) error { return c.check(p, changedIdentity) }
 
-// CheckUnderPlan7 is [Committee.Check] as plan 7 has it, for which a rotation exposes no key.
-func (c *Committee) CheckUnderPlan7(p *Replacement) error { return c.check(p, changedOperator) }
+// CheckUnderPlan7 is [Committee.Check] as plan 7 has it, for which a rotation exposes no key, and no closing is Cleared.
+func (c *Committee) CheckUnderPlan7(p *Replacement) error {
+	read := *p
+	read.Exposed, read.Cleared = p.Exposed || p.Cleared, false
+	return c.check(&read, changedOperator)
+}
 
 func (c *Committee) check(p *Replacement, departed departure) error {
 	next, err := c.After(p)

@@ -13,11 +13,11 @@ import (
 	"quorate/internal/ops/review"
 )
 
-// A retired treasury sweeps to its address for ever, and an address doesn't show whose it is. So a voter derives the
-// addresses that other groups have given up. It has no key of theirs, and can't read how many they watch.
+// An address doesn't show whose it is. So before a vote sends funds to one, the voter asks each group that it knows of whether
+// it has given that address up. One that has ended can't answer, so the voter derives its addresses.
 
-// The search covers so many homes, so many deposit addresses of treasury 0 unless its charter has more, and a few of
-// each of the first treasuries.
+// The voter can't read how many those are. The search covers so many homes, so many deposit addresses of treasury 0 unless
+// its charter has more, and a few of each of the first treasuries.
 const (
 	searchedHomes, searchedAddresses = 100_000, 100_000
 	firstTreasuries, theirAddresses  = 100, 1000
@@ -29,10 +29,10 @@ const askedAtOnce = 16
 // Neighbour is another group that a voter knows of.
 type Neighbour struct {
 	Name string
-	// Members asks the group who they are now. For one that has ended, it returns the last that are known.
-	Members func(context.Context) (*charter.Committee, error)
-	// Ended says that its signers have stopped for good, so it credits nothing in any wallet.
-	Ended bool
+	// Bars asks a running group whether the address is in a wallet that is closed or closing.
+	Bars func(context.Context) (bool, error)
+	// Ended is the last known members of a group whose signers have stopped for good. It credits nothing in any wallet.
+	Ended *charter.Committee
 }
 
 // Unasked is a [Neighbour] that gave no answer.
@@ -61,26 +61,27 @@ func CheckDestination(ctx context.Context, script []byte, neighbours []Neighbour
 }
 
 func (n Neighbour) checkTakes(ctx context.Context, script []byte) error {
-	c, err := n.Members(ctx)
-	if err != nil {
+	if n.Ended != nil {
+		return n.checkNotOwn(ctx, script)
+	}
+	if barred, err := n.Bars(ctx); err != nil {
 		return Unasked{n.Name, err}
+	} else if barred {
+		return fmt.Errorf("the address is in a wallet that the group %s has closed or is closing, so the funds would be lost; name a present address", n.Name)
 	}
-	lastLost, why := c.Open()-1, "closed that wallet"
-	if n.Ended {
-		lastLost, why = c.Wallet().Number(), "ended"
-	}
-	if lastLost < 0 {
-		return nil
-	}
-	at := new(bitcoin.Place)
+	return nil
+}
+
+func (n Neighbour) checkNotOwn(ctx context.Context, script []byte) (err error) {
+	c, at := n.Ended, new(bitcoin.Place)
 	if !slices.Equal(script, c.Charter.Wallet().Script()) { // a group that derives no address still has that one
-		at, err = review.FindOwn(ctx, c.Wallet().At(lastLost), searched(c.Charter), script)
+		at, err = review.FindOwn(ctx, c.Wallet(), searched(c.Charter), script)
 	}
 	if at == nil {
 		return err
 	}
-	return fmt.Errorf("the address is in wallet %d of the group %s, which has %s, so the funds would be lost; name the present home of a running group",
-		at.Wallet(), n.Name, why)
+	return fmt.Errorf("the address is in wallet %d of the group %s, which has ended, so the funds would be lost; name the present home of a running group",
+		at.Wallet(), n.Name)
 }
 
 func searched(c *charter.Charter) ledger.Extent {

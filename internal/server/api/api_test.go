@@ -79,7 +79,7 @@ func TestBadCalls(t *testing.T) {
 	h.refused(h.plain("balance", "{}"), 404, request.CodeNotFound, "path")
 
 	for _, rt := range routes {
-		if rt.method == http.MethodGet && rt.path != "charter" && rt.path != "eras" {
+		if rt.method == http.MethodGet && rt.path != "charter" && rt.path != "barred" && rt.path != "eras" {
 			h.refused(h.plain(rt.path, ""), 401, request.CodeBadCredential, "Authorization")
 			h.refused(h.read(stranger, rt.path, ""), 403, request.CodeUnknownRequester, "key")
 		}

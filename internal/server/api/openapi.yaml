@@ -667,6 +667,35 @@ paths:
                 properties:
                   same: { type: boolean }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/barred:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: barred
+      summary: Say whether an address is in one of the group's wallets that is closed or closing.
+      description: Another group's operators ask before they vote to pay it. They have no key here, so the call takes the charter's fingerprint instead.
+      security: []
+      parameters:
+        - name: fingerprint
+          in: query
+          required: true
+          schema: { type: string, description: In lower-case hex. }
+        - name: address
+          in: query
+          required: true
+          schema: { type: string }
+      responses:
+        "200":
+          description: The group's answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [barred, known]
+                properties:
+                  barred: { type: boolean }
+                  known: { type: boolean, description: False while the signers have yet to list those wallets' addresses. They do so from plan 8 on. }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/eras:
     parameters:
       - $ref: "#/components/parameters/treasury"

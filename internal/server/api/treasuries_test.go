@@ -116,7 +116,7 @@ func TestNoReadShowsATreasuryThatDoesNotListTheKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // each refusal waits for a barrier
 		h := withTreasuries(unserved(t))
 		for _, rt := range routes {
-			if rt.path == "approvals" || rt.path == "charter" || rt.path == "eras" || rt.method+rt.path == "POSTwithdrawals" {
+			if rt.path == "approvals" || rt.path == "charter" || rt.path == "barred" || rt.path == "eras" || rt.method+rt.path == "POSTwithdrawals" {
 				continue
 			}
 			for n, code := range map[uint32]string{0: `"unknown_requester"`, 3: `"unknown_requester"`, 4: `"not_found"`} {

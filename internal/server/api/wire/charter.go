@@ -4,3 +4,9 @@ package wire
 type CharterMatch struct {
 	Same bool `json:"same"`
 }
+
+// Barred says whether an address is in one of the group's wallets that is closed or closing.
+type Barred struct {
+	Barred bool `json:"barred"`
+	Known  bool `json:"known"` // if not, it may be
+}
