@@ -21,14 +21,6 @@ import (
 	"quorate/test/rig"
 )
 
-// startUnfunded goes on with a group that has no coin.
-func startUnfunded(t *testing.T) *world {
-	w := start(t)
-	w.stop()
-	w.Group = w.found(regtest.Options{Name: "new", Nodes: w.Nodes})
-	return w
-}
-
 // replaceCharter stops the signers, and gives them another charter on the same keys. It sets the earlier one and their data aside.
 func (w *world) replaceCharter() {
 	w.stop()
@@ -55,7 +47,8 @@ func (w *world) unmark() {
 // Deposit addresses follow from the charter, so a second one on the same keys would see no payment to the first one's.
 // It is refused even if the first has no coin, since one may come later.
 func TestInitRefusesASecondCharterOnTheSameKeys(t *testing.T) {
-	w := startUnfunded(t)
+	t.Parallel()
+	w := startEmpty(t, regtest.QuickRelay, regtest.Options{Name: "main"})
 	w.replaceCharter()
 	plain := []string{"init", "--config", w.File(0, "signer.toml")}
 	for range 2 { // a refusal leaves the mark as it was
@@ -90,9 +83,7 @@ func (w *world) wantNoticedWithoutMarks() {
 func startAnew(t *testing.T) (*world, *wire.MsgTx) {
 	link, older := filepath.Join(t.TempDir(), "quorate"), rig.V060.Program(t)
 	require.NoError(t, os.Symlink(older, link))
-	w := startOn(t, [7]int{})
-	w.stop()
-	w.Group = w.found(regtest.Options{Name: "anew", Program: link, PlanVersion: 6})
+	w := startEmpty(t, regtest.QuickRelay, regtest.Options{Name: "main", Program: link, PlanVersion: 6})
 	late := wire.NewTxOut(coin, w.Script(0, 7))
 	w.replaceCharter()
 	for i := range w.Signers {

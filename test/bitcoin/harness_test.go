@@ -43,7 +43,8 @@ func startOn(t testing.TB, nodes [7]int) *world {
 	return startWith(t, regtest.QuickRelay, regtest.Options{Name: "main", Nodes: nodes})
 }
 
-func startWith(t testing.TB, relay time.Duration, o regtest.Options) *world {
+// startEmpty gives the group no coin.
+func startEmpty(t testing.TB, relay time.Duration, o regtest.Options) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	w := &world{TB: t, ctx: ctx, batch: 15}
@@ -52,12 +53,17 @@ func startWith(t testing.TB, relay time.Duration, o regtest.Options) *world {
 	w.must(err)
 	t.Cleanup(func() { w.must(w.chain.Stop()) })
 	w.miner, w.Group = w.chain.Nodes[0], w.found(o)
+	return w
+}
+
+func startWith(t testing.TB, relay time.Duration, o regtest.Options) *world {
+	w := startEmpty(t, relay, o)
 	var coins []*wire.TxOut
 	for i := range uint32(10) {
 		coins = append(coins, wire.NewTxOut(coin, w.Script(0, i)))
 	}
 	w.deposit(coins...)
-	w.must(w.AwaitBalance(ctx, 10*coin))
+	w.must(w.AwaitBalance(w.ctx, 10*coin))
 	return w
 }
 
