@@ -76,10 +76,17 @@ func (p *Process) Kill() error {
 	return nil
 }
 
-// Stop sends SIGTERM and waits for the end. It does nothing to a dead process.
+// Stop sends SIGTERM and waits for the end. It does nothing to a dead process, and fails unless the end is clean.
 func (p *Process) Stop() error {
-	p.current().killed.Store(true)
-	return p.stop()
+	r := p.current()
+	if !r.alive() {
+		return nil
+	}
+	if err := p.stop(); err != nil {
+		return err
+	}
+	r.killed.Store(r.cmd.ProcessState.Success())
+	return p.Err()
 }
 
 // Pause freezes the process with SIGSTOP.
