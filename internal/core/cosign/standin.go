@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,19 +24,47 @@ func (c *Cosigner) whoIsGone(now time.Time, roundTime time.Duration) order.Set {
 	return c.roster.Absent()
 }
 
-// cover gives a batch the next of its signing set in place of those who are gone, and reports whether that
-// added anyone. Nobody is taken off it.
+// whoMayBeDeaf returns the signers that a share might not reach. Where one link has stalled, others will. So while
+// there is time to spare, no batch rests on a single collector's links.
+func (c *Cosigner) whoMayBeDeaf() order.Set {
+	if c.eager && c.cutOff != 0 {
+		return order.Everyone(c.Size)
+	}
+	return c.cutOff
+}
+
+// cover adds signers and collectors to a batch for those who are gone or may be deaf, and reports whether there were any.
+// Nobody is taken off it.
 func (c *Cosigner) cover(s *signingBatch) bool {
+	signers, collectors := s.signers, s.collectors
+	c.replaceGone(s)
+	c.backUpCollector(s)
+	added := signers != s.signers || collectors != s.collectors
+	s.covered = s.covered || added
+	return added
+}
+
+// replaceGone takes the next of the signing set in place of those who are gone.
+func (c *Cosigner) replaceGone(s *signingBatch) {
 	if (s.signers|s.collectors)&c.gone == 0 || s.coveredFor == c.gone {
-		return false
+		return
 	}
 	s.coveredFor = c.gone
 	present := slices.DeleteFunc(slices.Clone(s.set), c.gone.Has)
-	signers, collectors := s.signers|present.first(c.Threshold), s.collectors
-	if collectors&^c.gone == 0 {
-		collectors |= present.firstOutside(^c.roster.near(present.first(len(present))))
+	s.signers |= present.first(c.Threshold)
+	if s.collectors&^c.gone == 0 {
+		s.collectors |= present.firstOutside(^c.roster.near(present.first(len(present))))
 	}
-	added := signers != s.signers || collectors != s.collectors
-	s.signers, s.collectors, s.covered = signers, collectors, s.covered || added
-	return added
+}
+
+// backUpCollector has all sign a batch whose collectors may be deaf. It adds the few signers that are nearest to the
+// ledger, and one that is not cut off.
+func (c *Cosigner) backUpCollector(s *signingBatch) {
+	if s.collectors&^(c.deaf|c.gone) != 0 {
+		return
+	}
+	present := slices.DeleteFunc(slices.Clone(s.set), c.gone.Has)
+	slices.SortStableFunc(present, func(a, b int) int { return cmp.Compare(c.roster.reports[a].Distance, c.roster.reports[b].Distance) })
+	s.signers = s.holders
+	s.collectors |= present.first(c.Size-c.Threshold+1) | present.firstOutside(c.cutOff)
 }

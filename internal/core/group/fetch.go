@@ -28,11 +28,11 @@ type fetcher struct {
 
 // fetch asks for the blocks that are missing, and passes on those that peers have taken leases for.
 func (f *fetcher) fetch(now time.Time) {
+	fetches, again := f.order.Missing(now)
+	f.Wake(again)
 	for _, l := range f.order.Leases() {
 		f.send(l.Peer, Lease{l.Author, l.Until})
 	}
-	fetches, again := f.order.Missing(now)
-	f.Wake(again)
 	for _, ask := range fetches {
 		f.send(ask.Peer, Fetch(ask.Refs))
 	}

@@ -3,6 +3,8 @@ package order
 import (
 	"slices"
 	"time"
+
+	"quorate/internal/base/invariant"
 )
 
 // A fetch costs a round trip, and across a cut link it costs one in every round. So a signer that
@@ -27,7 +29,8 @@ const (
 )
 
 // relays holds the leases that this signer has taken and given. For those it passes on at most one block of an author in
-// each round to each peer. It takes at most one lease for an author in each round.
+// each round to each peer. It takes at most one lease for an author from a peer in each round,
+// and a detour besides.
 type relays struct {
 	*dag
 	fetcher *fetcher
@@ -35,7 +38,7 @@ type relays struct {
 
 	routes  []route  // by author
 	cut     []uint64 // by signer: up to which round it counts as cut off
-	renew   Set      // the authors for which a lease is to be sent
+	leases  []Lease  // to be sent
 	passing []Relay
 }
 
@@ -44,8 +47,8 @@ type route struct {
 	direct uint64    // the highest round that came from the author itself
 	latest *Block    // in which block
 	heard  time.Time // and when
-	via    int       // the peer that passes them on to this signer
-	until  uint64    // up to this round
+	until  uint64    // up to which round the link counts as cut
+	taken  []uint64  // by peer: up to which round it passes them on to this signer
 	given  []grant   // by peer
 }
 
@@ -54,7 +57,7 @@ type grant struct {
 	until, passed uint64 // rounds
 }
 
-// Lease says that its sender is cut off from an author. Every peer hears of that, and one is asked to relay.
+// Lease asks a peer to pass on an author's blocks. One for no rounds says that its sender is cut off, and goes to every peer.
 type Lease struct {
 	Peer   int // to whom it goes, or from whom it came
 	Author int
@@ -71,7 +74,7 @@ func newRelays(d *dag, f *fetcher, p *pacer) *relays {
 	size := d.group.size()
 	rs := &relays{dag: d, fetcher: f, pacer: p, routes: make([]route, size), cut: make([]uint64, size)}
 	for author := range rs.routes {
-		rs.routes[author].given = make([]grant, size)
+		rs.routes[author].given, rs.routes[author].taken = make([]grant, size), make([]uint64, size)
 	}
 	return rs
 }
@@ -91,8 +94,11 @@ func (rs *relays) noteRoute(now time.Time, sender int, b *Block) {
 	case sender == b.Author:
 		rs.passOn(now, r, b)
 	case rs.callsForLease(now, sender, b):
-		r.via, r.until = sender, rs.top+leaseRounds
-		rs.renew = rs.renew.With(b.Author)
+		r.until = rs.top + leaseRounds
+		rs.take(sender, b.Author, r.until)
+		for peer := range Everyone(rs.group.size()).Without(rs.self).All() {
+			rs.leases = append(rs.leases, Lease{Peer: peer, Author: rs.self})
+		}
 		rs.noteCut(b.Author)
 		rs.noteCut(rs.self)
 	}
@@ -105,11 +111,11 @@ func (rs *relays) callsForLease(now time.Time, sender int, b *Block) bool {
 	switch {
 	case b.Author == rs.self, rs.blocks[b.Ref] != nil, b.Round <= r.direct, b.Round+staleRounds < rs.top:
 		return false
-	case now.Sub(r.heard) < silence:
+	case now.Sub(r.heard) < max(silence, rs.longestGap()):
 		return false
 	case r.until == rs.top+leaseRounds: // one lease a round, whatever liars deliver
 		return false
-	case sender == r.via && rs.top < r.until:
+	case rs.top < r.taken[sender]:
 		return rs.top+leaseRounds/2 >= r.until
 	}
 	w := rs.fetcher.want(b.Ref)
@@ -167,7 +173,9 @@ func (d *dag) twinners() (s Set) {
 }
 
 func (rs *relays) Grant(l Lease) {
-	rs.noteCut(l.Peer)
+	if l.Until == 0 {
+		rs.noteCut(l.Peer)
+	}
 	if l.Peer != l.Author {
 		r := &rs.routes[l.Author]
 		r.given[l.Peer].until = min(l.Until, rs.top+2*leaseRounds)
@@ -190,16 +198,14 @@ func (rs *relays) CutOff() (s Set) {
 	return s
 }
 
-func (rs *relays) Leases() (leases []Lease) {
-	for author := range rs.renew.All() {
-		for peer := range Everyone(rs.group.size()).Without(rs.self).All() {
-			lease := Lease{Peer: peer, Author: author}
-			if peer == rs.routes[author].via {
-				lease.Until = rs.routes[author].until
-			}
-			leases = append(leases, lease)
-		}
-	}
-	rs.renew = 0
+func (rs *relays) take(peer, author int, until uint64) {
+	invariant.Assert(until > 0 && peer != author, "a lease names some rounds, and goes around a link")
+	rs.routes[author].taken[peer] = until
+	rs.leases = append(rs.leases, Lease{Peer: peer, Author: author, Until: until})
+}
+
+func (rs *relays) Leases() []Lease {
+	leases := rs.leases
+	rs.leases = nil
 	return leases
 }

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -18,11 +19,12 @@ func TestALeaseMovesOnWhenItsRelayFails(t *testing.T) {
 	if r := n.relays.routes[0]; r.until <= n.top || n.CutOff() != Everyone(2) || w.nodes[4].CutOff() != Set(0).With(1) {
 		t.Fatalf("at round %d the lease runs until %d; cut off: %07b, and to others %07b", n.top, r.until, n.CutOff(), w.nodes[4].CutOff())
 	}
-	dead = n.relays.routes[0].via
+	via := func() int { return slices.Index(n.relays.routes[0].taken, slices.Max(n.relays.routes[0].taken)) }
+	dead = via()
 	before := n.next
 	w.run(200 * time.Millisecond)
-	if r := n.relays.routes[0]; r.via == dead || r.until <= n.top {
-		t.Errorf("at round %d the lease is with signer %d, until %d", n.top, r.via, r.until)
+	if r := n.relays.routes[0]; via() == dead || r.until <= n.top {
+		t.Errorf("at round %d the lease is with signer %d, until %d", n.top, via(), r.until)
 	}
 	w.check(t, Set(0).With(1), before+4)
 }
@@ -50,7 +52,8 @@ func TestALeaseIsShortAndPassesOnOneBlockARound(t *testing.T) {
 			o.Add(start, 6, &Block{Ref: Ref{Round: round, Author: 6, Hash: [32]byte{twin}}, Parents: []Ref{at(1, 1)}})
 		}
 	}
-	if relays := o.Relays(); len(relays) != 2*leaseRounds || o.CutOff() != Set(0).With(5) {
+	o.Grant(Lease{Peer: 4, Author: 4})
+	if relays := o.Relays(); len(relays) != 2*leaseRounds || o.CutOff() != Set(0).With(4) {
 		t.Errorf("%d blocks are passed on; cut off: %07b", len(relays), o.CutOff())
 	}
 }

@@ -122,11 +122,16 @@ func (s *sounder) Hear(now time.Time, m Sounding) {
 		s.announced[m.Peer] = m.Survey
 	}
 	p, stamp := &s.peers[m.Peer], s.stamp(now)
+	// What a stalled link has held comes all at once. That is one sample, or the cohort would change just when the stall is over.
+	bunched := now.Sub(p.heardAt) < soundEvery/2
 	p.stamp, p.heardAt = m.Stamp, now
 	if m.Echo == 0 || m.Echo > stamp {
 		return
 	}
 	trip := time.Duration(min(stamp-m.Echo, uint64(farthest.Microseconds()))) * time.Microsecond
+	if last := len(p.trips) - 1; bunched && last >= 0 {
+		trip, p.trips = min(trip, p.trips[last]), p.trips[:last]
+	}
 	p.trips = append(p.trips[max(len(p.trips)+1-keptTrips, 0):], max(trip, time.Millisecond))
 	least := slices.Min(p.trips)
 	if least >= farFrom {

@@ -141,10 +141,10 @@ func (w *world) step(i int) {
 		}
 		n.made = append(n.made, timed{b.Ref, w.now})
 	}
+	fetches, _ := n.Missing(w.now)
 	for _, l := range n.Leases() {
 		w.send(delivery{from: i, to: l.Peer, lease: &l})
 	}
-	fetches, _ := n.Missing(w.now)
 	for _, f := range fetches {
 		w.send(delivery{from: i, to: f.Peer, fetch: f.Refs})
 	}

@@ -28,6 +28,7 @@ type inbox struct {
 	events  []event
 	calls   callQueue
 	backlog backlog // of the streams, which go the other way
+	copies  copies
 	ready   chan struct{}
 	waiting []atomic.Int64 // by peer: bytes
 }
@@ -89,7 +90,7 @@ func (h handler) Receive(from int, _ peer.Lane, data []byte) {
 		return
 	}
 	parser := h.parser.Load()
-	m, err := parser.Parse(data)
+	m, err := h.inbox.copies.parse(parser, data)
 	waiting.Add(cost)
 	h.inbox.post(func(l *loop, now time.Time) {
 		waiting.Add(-cost)
