@@ -37,6 +37,12 @@ const (
 	hedgeBudget     = 8192
 	hedgeShare      = 0.05 // earned by each withdrawal answered
 	hedgesPerSecond = 200  // earned by time, so that a stuck client is never stuck for good
+
+	// A signer's block holds one full batch, and an answer takes about answerRounds. So however long rounds are,
+	// withdrawals beyond inTransit at one signer are waiting for a block. Across regions one signer's blocks fill
+	// at under 10,000 a second, and its latency would show that only once seconds of work had queued.
+	answerRounds = 4
+	inTransit    = (answerRounds - 1) * request.MaxBatch
 )
 
 // signerSet has a bit for each signer.
@@ -92,12 +98,18 @@ type standing struct {
 // room is what a signer will take of one kind of call.
 type room struct {
 	calls     int // in progress
+	weight    int // of those, if they are batches
 	withheld  int // of maxCalls; "overloaded" halves what is left, and each success gives one back
 	restUntil time.Time
 }
 
 func (r *room) open(now time.Time) bool {
 	return !now.Before(r.restUntil) && r.calls+r.withheld < maxCalls
+}
+
+// queue is how long a new batch would wait for a place in a block, where an answer usually takes so long.
+func (r *room) queue(usual time.Duration) time.Duration {
+	return usual * time.Duration(max(r.weight-inTransit, 0)) / (answerRounds * request.MaxBatch)
 }
 
 func newRouter(committee *Committee, probe func(int) error) *router {
@@ -177,7 +189,8 @@ func (r *router) pick(k *kind, skip signerSet, prefer preference) (int, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
-	quick := r.usual(now)*5/4 + 2*time.Millisecond
+	usual := r.usual(now)
+	quick := usual*5/4 + 2*time.Millisecond
 	near := r.near(now)
 	suspects, _ := r.suspects.now()
 	best, bestDelay := -1, time.Duration(0)
@@ -192,7 +205,7 @@ func (r *router) pick(k *kind, skip signerSet, prefer preference) (int, bool) {
 		if skip.has(i) || s.down && k != &r.reads || !k.rooms[i].open(now) {
 			continue
 		}
-		delay := max(s.prospect(now), quick)
+		delay := max(s.prospect(now), quick+k.rooms[i].queue(usual))
 		if s.way() > near {
 			delay += s.detour(near)
 		}
@@ -293,13 +306,17 @@ func (r *router) begin(signer int, k *kind, weight int) (end func(error)) {
 	ahead := float64(len(s.calls))
 	s.calls = append(s.calls, began)
 	room := &k.rooms[signer]
-	room.calls++
+	carried := weight
+	if k == &r.reads {
+		carried = 0
+	}
+	room.calls, room.weight = room.calls+1, room.weight+carried
 	return func(err error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		i := slices.Index(s.calls, began)
 		s.calls = slices.Delete(s.calls, i, i+1)
-		room.calls--
+		room.calls, room.weight = room.calls-1, room.weight-carried
 		now := time.Now()
 		if err != nil {
 			if !s.outdated(began, err) {
