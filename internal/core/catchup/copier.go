@@ -31,8 +31,9 @@ func isPeersFault(err error) bool {
 }
 
 // Copier fetches a certified state. One peer, the source, offers the state and gives its manifest. The
-// segments come from every peer that holds the same state, so that none of them bears all the work. When
-// no such peer is left, it begins again with another source, and keeps the segments that it has.
+// segments come from every peer that holds the same state, so that none of them bears all the work. If the
+// source fails, another of those takes over. When they may all be liars, it begins again with another state, and keeps the
+// segments that it has. That is dear: a busy group changes many of them in seconds. See journal/even-upkeep.md.
 //
 // Invariant: a segment is stored only while copy is set, and only if that copy has listed it as missing.
 type Copier struct {
@@ -47,6 +48,8 @@ type Copier struct {
 	chooser int           // the peer that offered the state
 	source  int           // the same, or once that has failed another holder
 	beganAt time.Time     // when the offer came
+	tookAt  time.Time     // when the source took over
+	relays  int           // how often that has happened since the manifest last sufficed
 	stint   time.Duration // how long a slow one is kept; it doubles, since all may be slow
 
 	proof   *StateProof
@@ -81,7 +84,7 @@ func (c *Copier) BeganAt() time.Time { return c.beganAt }
 func (c *Copier) Busy() bool { return c.busy }
 
 // Flowing reports whether segments are being fetched from peers that include an honest one.
-func (c *Copier) Flowing() bool { return c.copy != nil && c.holders.Len() >= c.Verifier.WeakQuorum }
+func (c *Copier) Flowing() bool { return c.copy != nil && c.honestlyHeld() }
 
 // Source returns a peer that a copy relies on, if one is under way.
 func (c *Copier) Source() (peer int, busy bool) { return c.source, c.busy }
@@ -147,7 +150,7 @@ func (c *Copier) stop() {
 	}
 	c.need(nil)
 	c.busy, c.proof, c.listing, c.copy, c.whole = false, nil, listing{}, nil, false
-	c.holders, c.past, c.received = 0, 0, 0
+	c.holders, c.past, c.received, c.relays = 0, 0, 0, 0
 }
 
 // step takes the replies that have come, and asks the next questions. It stores one peer's segments at
@@ -165,19 +168,21 @@ func (c *Copier) step(now time.Time, next uint64) error {
 	}
 	// The signer's own state may have changed since the list was made, so only a fresh one can be final.
 	if c.copy != nil && len(c.needed) == 0 {
+		c.relays = 0
 		missing, err := c.copy.Missing()
 		c.need(missing)
 		if c.copy = c.listing.ready(); err != nil || len(missing) == 0 && c.copy != nil {
 			c.whole = err == nil
 			return err
 		}
-		if c.copy == nil && c.source != c.chooser { // no other is known to give branches
-			c.stop()
-		}
 	}
 	if c.proof != nil && c.lags(now) && c.othersOffer(next) {
 		c.peers[c.source].failed(now, failureRest)
-		c.stop()
+		if c.honestlyHeld() {
+			c.replaceSource(now)
+		} else {
+			c.stop()
+		}
 		c.stint *= 2
 	}
 	for peer := 0; peer < len(c.peers) && c.proof != nil; peer++ {
@@ -192,21 +197,35 @@ func (c *Copier) judge(now time.Time, peer int, err error) error {
 		return err
 	}
 	c.peers[peer].failed(now, failureRest)
-	switch c.holders = c.holders.Without(peer); {
-	case peer != c.source:
-	case c.copy != nil && c.holders != 0:
-		c.source = c.holders.After(peer)
-	default:
-		c.stop()
+	c.holders = c.holders.Without(peer)
+	if peer == c.source {
+		c.replaceSource(now)
 	}
 	return nil
 }
+
+// replaceSource turns to the next holder, or else gives up the state.
+func (c *Copier) replaceSource(now time.Time) {
+	if c.copy == nil {
+		c.relays++ // the honest holders' frozen states may all be damaged
+	}
+	if c.holders == 0 || c.copy == nil && (!c.honestlyHeld() || c.relays > len(c.peers)) {
+		c.stop()
+		return
+	}
+	if p := &c.peers[c.source]; p.query.Subject != Segments {
+		p.query = Query{}
+	}
+	c.source, c.tookAt, c.listing.start = c.holders.After(c.source), now, nil // the next must not answer for that one's bytes
+}
+
+func (c *Copier) honestlyHeld() bool { return c.holders.Len() >= c.Verifier.WeakQuorum }
 
 // lags reports whether the copy has been slow for a while, and rests on peers that may all be liars. The
 // first chunk of the manifest has time to cross a thin link. More would be for a liar to fill with junk.
 func (c *Copier) lags(now time.Time) bool {
 	listing := firstSpeed.timeFor(int(min(c.proof.State.ManifestSize, uint64(c.ChunkSize))))
-	return !c.Flowing() && now.Sub(c.chunkAt) > slowChunk && now.Sub(c.beganAt) >= c.stint+listing
+	return !c.Flowing() && now.Sub(c.chunkAt) > slowChunk && now.Sub(c.tookAt) >= c.stint+listing
 }
 
 func (c *Copier) othersOffer(next uint64) bool {
@@ -231,6 +250,7 @@ func (c *Copier) take(now time.Time, peer int, next uint64) error {
 	case len(body) == 0:
 		return errUseless
 	case q.Subject == Outline, q.Subject == Branches:
+		invariant.Assert(peer == c.source, "only the source is asked for the manifest")
 		return c.takeManifest(now, body)
 	}
 	proof, err := DecodeStateProof(body)
@@ -259,7 +279,8 @@ func (c *Copier) takeOffer(now time.Time, proof *StateProof, next uint64) error 
 		return errUseless
 	}
 	c.listing.summary = proof.State
-	c.proof, c.holders, c.beganAt, c.chunkAt = proof, c.holders.With(c.source), now, now
+	c.proof, c.holders = proof, c.holders.With(c.source)
+	c.beganAt, c.tookAt, c.chunkAt = now, now, now
 	return nil
 }
 

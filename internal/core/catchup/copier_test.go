@@ -2,9 +2,11 @@ package catchup
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
 
+	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 )
@@ -45,5 +47,37 @@ func TestACopyIsBriskOnlyWhileCertifiedChunksComeFast(t *testing.T) {
 	c.proof, c.chunkAt = new(StateProof), now
 	if !c.Brisk(now.Add(50*time.Millisecond)) || c.Brisk(now.Add(200*time.Millisecond)) {
 		t.Error("a chunk of 2 MiB has about 100 ms")
+	}
+}
+
+// To begin again, the signer would have to fetch all that a busy group has changed meanwhile.
+func TestOtherHoldersGiveTheManifestInPlaceOfASourceThatFails(t *testing.T) {
+	for name, c := range map[string]struct {
+		holders int
+		asked   []int
+	}{
+		"the others may be liars":     {3, []int{0}},
+		"all fail, and offer it anew": {7, []int{0, 1, 2, 3, 4, 5, 6, 0}},
+	} {
+		now, copier := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), newIdleCopier()
+		proof := &StateProof{Epoch: 50, Step: Step{State: checkpoint.Summary{ManifestSize: 1 << 20}}}
+		copier.busy, copier.holders, copier.proof, copier.listing.summary = true, order.Everyone(c.holders), proof, proof.State
+		copier.tookAt, copier.chunkAt = now, now
+		var asked []int
+		for ; copier.proof != nil && len(asked) < 100; now = now.Add(failureRest) {
+			_, asks, err := copier.Advance(now, 1, false)
+			check(err)
+			for _, ask := range asks {
+				reply := Reply{ask.Query.ID, proof.Append(nil)}
+				if ask.Query.Subject == Outline {
+					asked, reply.Body = append(asked, ask.Peer), nil
+				}
+				copier.Offer(ask.Peer, 100)
+				copier.Receive(now, ask.Peer, reply)
+			}
+		}
+		if !slices.Equal(asked, c.asked) {
+			t.Errorf("%s: it gave the state up after asking %v", name, asked)
+		}
 	}
 }

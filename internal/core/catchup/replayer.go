@@ -21,6 +21,7 @@ type Replayer struct {
 	thriving time.Time      // when a whole chunk last came
 	striding bool           // the last query that closed brought a whole chunk of many epochs
 	afresh   bool           // a copy was installed, and the peers get as long as after a whole chunk
+	copied   uint64         // the epoch of that copy
 	denied   bool           // since then, a peer has failed to give what it offered
 }
 
@@ -35,7 +36,7 @@ func NewReplayer(cfg Config, seed uint64) *Replayer {
 func (r *Replayer) Advance(now time.Time, head receipt.Head, wanted bool) (History, []Ask) {
 	var got History
 	if r.afresh {
-		r.afresh, r.thriving = false, now
+		r.afresh, r.thriving, r.copied = false, now, head.Height
 	}
 	for peer := 0; peer < len(r.peers) && got.Records == nil; peer++ {
 		got = r.take(now, peer, head.Height+1)
@@ -75,7 +76,7 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 		p.served(h.size)
 		r.thriving, r.denied, r.striding = now, false, len(h.Records) >= strideEpochs
 	}
-	r.denied = r.denied || !ok
+	r.denied = r.denied || !ok && r.from[peer].Height >= r.copied // a query from before the copy was for other epochs
 	return h
 }
 

@@ -49,3 +49,22 @@ func TestMadeUpHistoryCostsLessThanOneReplyASecond(t *testing.T) {
 		t.Errorf("%d replies in %d s took %d MiB to refuse", replies, seconds, used>>20)
 	}
 }
+
+// A signer that takes itself for starved begins another copy.
+func TestOnlyARefusalOfTheEpochsAfterACopyStarvesAReplay(t *testing.T) {
+	c := chartertest.New(5, 7).Charter
+	g := &order.Group{ID: c.Fingerprint(), Keys: c.Founding().Identities(), Depth: c.Depth}
+	r := NewReplayer(Config{Group: g, Verifier: c.Founding().NewVerifier(), ChunkSize: 2 << 20}, 1)
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	r.Offer(0, 1000)
+	r.Offer(1, 1000)
+	_, asks := r.Advance(now, receipt.Head{Height: 10}, true)
+	r.Copied()
+	for _, want := range []bool{false, true} {
+		r.Receive(now, asks[0].Peer, Reply{ID: asks[0].Query.ID})
+		_, asks = r.Advance(now, receipt.Head{Height: 900}, true)
+		if got := r.Starved(now.Add(hedgeAfter)); got != want {
+			t.Errorf("starved is %v, not %v", got, want)
+		}
+	}
+}

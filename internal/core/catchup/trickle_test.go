@@ -19,7 +19,7 @@ func TestALiarThatTricklesALargeManifestIsSoonLeft(t *testing.T) {
 		c.Offer(peer, 100)
 	}
 	c.busy, c.chooser, c.source, c.holders = true, liar, liar, order.Set(0).With(liar)
-	c.proof, c.beganAt, c.chunkAt = &StateProof{Epoch: 50, Step: Step{State: checkpoint.Summary{ManifestSize: 280 << 20}}}, began, began
+	c.proof, c.tookAt, c.chunkAt = &StateProof{Epoch: 50, Step: Step{State: checkpoint.Summary{ManifestSize: 280 << 20}}}, began, began
 	c.listing.summary = c.proof.State
 
 	junk := bytes.Repeat([]byte{1}, chunkSize)
