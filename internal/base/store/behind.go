@@ -17,6 +17,17 @@ type Deferrer interface {
 	Unwaiting() Reader
 }
 
+// AtLeisure returns kv once no write is under way in the background. It is for work that has time: any use of kv would have
+// the rest of that write done in one go, which keeps the core from all else.
+func AtLeisure(kv KV) KV {
+	if s, ok := kv.(*diskKV); ok {
+		if w := s.behind.last.Load(); w != nil {
+			<-w.done
+		}
+	}
+	return kv
+}
+
 // A step of a write in the background handles this many bytes or keys, which takes about 0.2 ms.
 const behindBytes, behindKeys = 128 << 10, 256
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,6 +66,22 @@ func TestEveryLaterCallComesAfterAWriteInTheBackground(t *testing.T) {
 	write(8)
 	check(t, f.Close())
 	expectDurable(8)
+}
+
+func TestAUseAtLeisureWaitsForAWriteAndDoesNotHurryIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		kv, hurried := new(diskKV), false
+		w := &deferred{func() { hurried = true }, make(chan struct{})}
+		kv.behind.last.Store(w)
+		used := make(chan KV, 1)
+		go func() { used <- AtLeisure(kv) }()
+		synctest.Wait()
+		early := len(used) > 0
+		close(w.done)
+		if <-used != KV(kv) || early || hurried {
+			t.Errorf("early is %v, and hurried is %v", early, hurried)
+		}
+	})
 }
 
 // Pebble may flush the index between any two steps.

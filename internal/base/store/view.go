@@ -25,6 +25,7 @@ type view struct {
 
 	// A save or a peer scans a snapshot's segments one by one, in order. A new iterator would find its place in each
 	// table anew, which costs more than a small segment's bytes. So a snapshot keeps that of its last scan.
+	// Like the seeker, that holds the index's tables of its moment on the disk.
 	frozen  bool
 	scanner atomic.Pointer[pebble.Iterator] // while no scan has it
 }

@@ -95,10 +95,12 @@ func (s *State) wantsCopy(now time.Time) (next uint64, wanted bool) {
 	}
 	t.certifier.store(s.parser, s.storage, s.machine.Mark())
 	stored := s.storage.stored.Epoch
-	mayBeWriting := s.lent() || s.storage.states.Writing() // only the loan may touch the pages
-	t.server.Stored(now, stored, s.outcomes.Unanimous()+s.recovery.nearGap() < stored, mayBeWriting)
+	t.server.Stored(now, stored, s.outcomes.Unanimous()+s.recovery.nearGap() < stored, s.mayBeWriting())
 	return s.catchUp.worthCopying(now), s.catchUp.replayLags(now) || t.replayer.Starved(now)
 }
+
+// mayBeWriting reports whether a checkpoint may be on its way to the disk. Only a loan may touch the pages that tell.
+func (s *State) mayBeWriting() bool { return s.lent() || s.storage.states.Writing() }
 
 // replay applies the history that was fetched, if any.
 func (s *State) replay(now time.Time) {

@@ -59,7 +59,7 @@ func (m *Member) Scrub(bytes uint64) *Scrub {
 
 // Run does the disk work. It may run in any goroutine. A pass ends with the parts of the logs that a start needs.
 func (s *Scrub) Run() (err error) {
-	frozen := s.disk.State.Snapshot()
+	frozen := store.AtLeisure(s.disk.State).Snapshot()
 	defer func() { _ = frozen.Close() }()
 	if s.done, err = checkpoint.Scrub(frozen, s.from, s.bytes); err != nil || s.done.Next != "" {
 		return err
@@ -82,7 +82,9 @@ func (m *Member) Scrubbed(now time.Time, step *Scrub, err error) {
 		s.endedAt = now
 		_, _, _ = checkpoint.ReadStatus(m.disk.State) // the store lists a bad certificate
 	}
-	m.set(keyScrub, s.append(nil))
+	if s.next == "" || m.state == nil || !m.state.mayBeWriting() { // or the loop would wait for that write; a later step notes the place
+		m.set(keyScrub, s.append(nil))
+	}
 }
 
 // Upkeep describes the state's health on the disk.
