@@ -103,10 +103,12 @@ func StoredCertificate(data []byte) (receipt.Certificate, bool) {
 type chunker struct {
 	group  [32]byte
 	size   int
-	latest Certified // the last that the signer holds
+	latest Certified  // the last that the signer holds
+	last   *Certified // of the same peer's last chunk, which this one replaces
 
 	next  uint64 // the next epoch to read
 	chunk []byte
+	end   uint64         // the last epoch in it
 	links []receipt.Hash // of the epochs read after the chunk was full
 	done  bool
 }
@@ -116,6 +118,7 @@ func historyChunk(log store.Log, c chunker) ([]byte, error) {
 	if c.next > c.latest.Epoch {
 		return nil, nil
 	}
+	c.end = c.next - 1
 	if err := log.Read(c.next, c.take); err != nil || !c.done {
 		return nil, err
 	}
@@ -126,6 +129,11 @@ func historyChunk(log store.Log, c chunker) ([]byte, error) {
 // after a copy of the state it has a gap.
 func (c *chunker) take(epoch uint64, data []byte) bool {
 	full := len(c.links) > 0 || len(c.chunk) >= c.size
+	// The next stored certificate may lie many chunks ahead. The last chunk's has the links that lead there.
+	if known := c.next - 1 - c.last.Epoch; full && len(c.links) == 0 && c.last.Epoch < c.next && known < uint64(len(c.last.Links)) {
+		c.finish(receipt.Certificate{Links: c.last.Links[known:], Statements: c.last.Statements})
+		return false
+	}
 	switch certificate, certifies := StoredCertificate(data); {
 	case certifies && full && epoch < c.next && epoch+1+uint64(len(c.links)) >= c.next:
 		c.links = c.links[:uint64(len(c.links))+epoch+1-c.next]
@@ -136,7 +144,7 @@ func (c *chunker) take(epoch uint64, data []byte) bool {
 	case epoch > c.next || !IsRecord(data):
 		return false
 	case !full && len(c.chunk)+len(data) <= maxRecords:
-		c.chunk = codec.AppendBytes(c.chunk, data)
+		c.chunk, c.end = codec.AppendBytes(c.chunk, data), epoch
 	default:
 		c.links = append(c.links, digestOf(c.group, data))
 	}
@@ -155,6 +163,7 @@ func digestOf(group [32]byte, record []byte) receipt.Hash {
 
 func (c *chunker) finish(later receipt.Certificate) {
 	later.Links = append(c.links, later.Links...)
+	*c.last = Certified{Epoch: c.end, Certificate: later}
 	c.chunk, c.done = later.Append(codec.AppendBytes(c.chunk, "")), true
 }
 

@@ -41,7 +41,8 @@ type client struct {
 	pins   rate.Limiter
 	usedAt time.Time
 	busy   bool
-	queued []Query // those that came while a task was running: its latest about history, and about the state
+	last   Certified // see [chunker]; only its task uses it
+	queued []Query   // those that came while a task was running: its latest about history, and about the state
 }
 
 // pin is a frozen state. Its lock keeps it open while a task reads it.
@@ -107,6 +108,7 @@ type Task struct {
 	query  Query
 	pin    *pin
 	latest Certified
+	last   *Certified
 	server *Server
 }
 
@@ -119,7 +121,7 @@ func (s *Server) Ask(now time.Time, peer int, q Query) (t *Task, err error) {
 	}
 	c.busy, t = true, &Task{Peer: peer, Rest: func() {}, query: q, server: s}
 	if q.Subject == Epochs {
-		t.latest = s.latest()
+		t.latest, t.last = s.latest(), &c.last
 		return t, nil
 	}
 	frozen := c.pin != nil && q.Epoch > 0 && c.pin.epoch == q.Epoch
@@ -163,7 +165,7 @@ func (t *Task) read() ([]byte, error) {
 	s := t.server
 	if t.query.Subject == Epochs {
 		size := min(cmp.Or(t.query.Size, MaxBody), s.ChunkSize)
-		return historyChunk(s.disk.History, chunker{group: s.Group.ID, size: size, latest: t.latest, next: t.query.Epoch})
+		return historyChunk(s.disk.History, chunker{group: s.Group.ID, size: size, latest: t.latest, last: t.last, next: t.query.Epoch})
 	}
 	if t.pin == nil {
 		return nil, nil

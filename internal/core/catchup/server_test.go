@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
 )
 
 func check(err error) {
@@ -85,8 +88,41 @@ func TestHistoryInFormat1IsNotSearched(t *testing.T) {
 	for epoch := range uint64(2000) {
 		check(log.Append(1+epoch, binary.AppendUvarint(nil, 1+epoch)))
 	}
-	chunk, err := historyChunk(log, chunker{size: 2 << 20, latest: Certified{Epoch: 3000}, next: 1})
+	chunk, err := historyChunk(log, chunker{size: 2 << 20, latest: Certified{Epoch: 3000}, last: new(Certified), next: 1})
 	if err != nil || chunk != nil || log.reads > 1 {
 		t.Errorf("one query read %d records, for %d bytes (%v)", log.reads, len(chunk), err)
+	}
+}
+
+// Certificates are stored once for each checkpoint, which among many treasuries is many chunks.
+func TestServingHistoryReadsItAboutTwice(t *testing.T) {
+	const epochs, apart = 1000, 500
+	log := &counter{Log: memstore.New().History}
+	for epoch := uint64(1); epoch <= epochs; epoch++ {
+		r := &Record{Epoch: order.Epoch{Round: epoch}, Step: Step{Order: [32]byte{byte(epoch), byte(epoch >> 8)}}}
+		check(log.Append(epoch, r.Append(nil)))
+		if epoch%apart == 0 {
+			check((&Certified{Epoch: epoch, Certificate: receipt.Certificate{Statements: make([]receipt.Statement, epoch/apart)}}).Store(log))
+		}
+	}
+	last := new(Certified)
+	serve := func(from store.Log, next uint64, last *Certified) []byte {
+		chunk, err := historyChunk(from, chunker{size: 10 * minRecord, latest: Certified{Epoch: epochs + 1}, last: last, next: next})
+		check(err)
+		return chunk
+	}
+	expectAsAfresh := func(next uint64) {
+		if chunk := serve(log, next, last); chunk == nil || !bytes.Equal(chunk, serve(log.Log, next, new(Certified))) {
+			t.Fatalf("the chunk from epoch %d differs after another", next)
+		}
+	}
+	for last.Epoch < epochs-20 {
+		expectAsAfresh(last.Epoch + 1)
+	}
+	if log.reads > 3*epochs {
+		t.Errorf("%d epochs took %d reads", epochs, log.reads)
+	}
+	for _, next := range []uint64{700, 300, 300, 295, 1, 490, 495, 500} {
+		expectAsAfresh(next)
 	}
 }
