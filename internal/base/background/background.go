@@ -51,8 +51,9 @@ var floors = [kinds]float64{
 // doubling is the lateness that doubles a floor.
 const doubling = 1.0 / 4
 
-// pressedServing replaces the floor of serving while new payments wait for the cores: see [Press].
-const pressedServing = 1.0 / 20
+// yields divide some floors while new payments wait for the cores: see [Press]. Late work thus gets later, by a bounded
+// amount, and makes that up when they no longer wait. Compacting yields little, since reads pay for its delay.
+var yields = map[Kind]float64{Serving: 10.0 / 3, Compacting: 2, Reclaiming: 16}
 
 const (
 	// window is how often the load is measured.
@@ -112,8 +113,8 @@ func (b *budget) charge(now time.Time, kind Kind, took time.Duration, late float
 		return clock.Add(time.Duration(float64(took) / (share * b.cores)))
 	}
 	share := floors[kind] * math.Exp2(max(late, 0)/doubling)
-	if kind == Serving && now.Sub(b.pressedAt) < window {
-		share = pressedServing
+	if now.Sub(b.pressedAt) < window {
+		share /= cmp.Or(yields[kind], 1)
 	}
 	floor := until(b.floors[kind], share)
 	if b.spare > floors[Scrub] && (kind == Serving || now.Sub(b.servedAt) > 5*window) {

@@ -56,6 +56,17 @@ func TestServingGivesWayWhilePaymentsArePressed(t *testing.T) {
 	}
 }
 
+func TestReclaimingYieldsToPressedPaymentsUntilItIsFarBehind(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for late, want := range map[float64]float64{0: floors[Reclaiming] / 16, 1: floors[Reclaiming], 2: 16 * floors[Reclaiming]} {
+		b := &budget{cores: 1, pressedAt: now}
+		until := b.charge(now, Reclaiming, time.Millisecond, late, func() time.Duration { return 0 })
+		if got := float64(time.Millisecond) / float64(until.Sub(now)+time.Millisecond); math.Abs(got-want) > want/100 {
+			t.Errorf("late by %v, it gets %.4f of the core, not %.4f", late, got, want)
+		}
+	}
+}
+
 func TestARestEndsWithTheWork(t *testing.T) {
 	stop := make(chan struct{})
 	close(stop)
