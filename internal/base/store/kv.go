@@ -40,7 +40,7 @@ type diskKV struct {
 
 	writing sync.Mutex
 	behind  behind
-	grown   atomic.Uint64 // by the owner's writes, in bytes
+	grown   atomic.Uint64 // by the owner's writes, in bytes; it changes only under writing
 	filling atomic.Bool   // the batch that began the last volume did: see [Batch.Fills]
 
 	closing sync.Once

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -170,7 +171,7 @@ type move struct {
 // a bad value is taken off the list: it stays until that is mended.
 func (s *diskKV) evacuate(sparse map[uint64]bool) error {
 	var moves []move
-	size := 0
+	size, grown := 0, uint64(math.MaxUint64)
 	return s.walk(func(key []byte, p pointer) bool {
 		if sparse[uint64(p.volume)] {
 			moves, size = append(moves, move{bytes.Clone(key), p}), size+int(p.size)
@@ -178,14 +179,16 @@ func (s *diskKV) evacuate(sparse map[uint64]bool) error {
 		}
 		return size < stepBytes
 	}, func() error {
-		err := s.moveAll(moves, sparse)
+		err := s.moveAll(moves, sparse, &grown)
 		moves, size = moves[:0], 0
 		return err
 	})
 }
 
-// moveAll writes values again, except those that have been replaced meanwhile.
-func (s *diskKV) moveAll(moves []move, sparse map[uint64]bool) (err error) {
+// moveAll writes values again, except those that have been replaced meanwhile. grown is [diskKV.grown] at a
+// time before the values were found, and between two writes. If it is the same now, none has been replaced, and that
+// saves a look-up for each. moveAll sets it for the next call.
+func (s *diskKV) moveAll(moves []move, sparse map[uint64]bool, grown *uint64) (err error) {
 	values := make([][]byte, len(moves))
 	for i, m := range moves {
 		if values[i], err = s.volumes.value(nil, m.key, m.from); IsBadValue(err) {
@@ -196,13 +199,19 @@ func (s *diskKV) moveAll(moves []move, sparse map[uint64]bool) (err error) {
 	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	written := *grown != s.grown.Load()
+	*grown = s.grown.Load()
 	var b Batch
 	for i, m := range moves {
-		entry, err := s.entry(m.key)
-		if err != nil {
-			return err
+		at := m.from
+		if written {
+			entry, err := s.entry(m.key)
+			if err != nil {
+				return err
+			}
+			at, _ = asPointer(entry)
 		}
-		if p, _ := asPointer(entry); p == m.from && values[i] != nil {
+		if at == m.from && values[i] != nil {
 			b.Set(m.key, values[i])
 		}
 	}
