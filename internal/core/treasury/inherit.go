@@ -141,7 +141,7 @@ func (t *Treasury) inheritRecord(r *request.Record) error {
 	}
 	box := t.boxOf(n)
 	if sums := &t.group().roster.sums; n > 0 { // treasury 0 is enrolled last
-		t.accounts.markUnsaved(n, t.group().epoch)
+		t.accounts.markUnsaved(t.group().epoch, []Line{{Treasury: n}})
 		sums.add(box.Get(), -1)
 		defer sums.add(box.Get(), +1)
 	}

@@ -14,40 +14,50 @@ const saveEvery = 16
 
 // unsaved has the accounts that differ from their stored heads, and so must stay in memory.
 type unsaved struct {
-	changes []change // oldest first; all but an account's last are stale
+	changes []change // oldest first; only the last that names an account counts for it
 	noted   uint64   // how many there have ever been
 	count   int      // of the accounts
 	savedAt uint64   // the epoch of the last look for quiet ones
 	scratch []byte
 }
 
+// A change is an epoch, and the accounts that it woke.
 type change struct {
-	treasury uint32
-	epoch    uint64
+	epoch uint64
+	woken []Line
 }
 
 // markUnsaved passes over the first account, which every flush saves.
-func (c *accounts) markUnsaved(n uint32, epoch uint64) {
-	if n == 0 {
+func (c *accounts) markUnsaved(epoch uint64, woken []Line) {
+	if len(woken) == 0 || len(woken) == 1 && woken[0].Treasury == 0 {
 		return
 	}
-	s := &c.slots[n]
-	if s.change == 0 {
-		c.count++
-	}
-	c.changes = append(c.changes, change{n, epoch})
+	c.changes = append(c.changes, change{epoch, woken})
 	c.noted++
-	s.change = c.noted
+	for _, line := range woken {
+		if line.Treasury == 0 {
+			continue
+		}
+		s := &c.slots[line.Treasury]
+		if s.change == 0 {
+			c.count++
+		}
+		s.change = c.noted
+	}
 }
 
 // takeUnsaved returns the accounts of the oldest changes, for as long as those are due. The caller must save them.
 func (c *accounts) takeUnsaved(due func(epoch uint64) bool) (numbers []uint32) {
-	for ; len(c.changes) > 0 && due(c.changes[0].epoch); c.changes = c.changes[1:] {
-		n := c.changes[0].treasury
-		if s := &c.slots[n]; s.change == c.noted-uint64(len(c.changes))+1 {
-			s.change = 0
+	for len(c.changes) > 0 && due(c.changes[0].epoch) {
+		oldest := &c.changes[0]
+		if n := oldest.woken[0].Treasury; c.slots[n].change == c.noted-uint64(len(c.changes))+1 {
+			c.slots[n].change = 0
 			c.count--
 			numbers = append(numbers, n)
+		}
+		oldest.woken = oldest.woken[1:]
+		if len(oldest.woken) == 0 {
+			*oldest, c.changes = change{}, c.changes[1:]
 		}
 	}
 	return numbers

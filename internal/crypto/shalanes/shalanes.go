@@ -36,7 +36,7 @@ const (
 	// breakEven is about how many blocks crypto/sha256 hashes in the time that the lanes take for one each.
 	breakEven = 5
 	// maxKept is the largest buffer that a lane keeps between calls.
-	maxKept = 32 << 10
+	maxKept = 64 << 10
 )
 
 // Sum sets each of hashes to that of its message.
