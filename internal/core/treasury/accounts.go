@@ -131,12 +131,13 @@ func (t *Treasury) noteWoken() {
 			c.roused[epoch%activeEpochs]++
 			s.counted = epoch
 		}
-		c.markUnsaved(line.Treasury, epoch)
 	}
+	c.markUnsaved(epoch, c.woken)
 	clear(t.awake)
 }
 
-// WokenLines returns those of the treasuries that the last epoch woke. No other treasury has changed.
+// WokenLines returns those of the treasuries that the last epoch woke or told news. No other treasury has changed. Of one
+// treasury's lines, the last counts.
 func (t *Treasury) WokenLines() []Line { return t.accounts.woken }
 
 // trimAccounts drops the unchanged accounts that were used longest ago, if there are too many or they are too large.

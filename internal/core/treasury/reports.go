@@ -181,7 +181,7 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 				continue
 			}
 			events += max(len(f.payees)-1, 0)
-			t.wake(f.Treasury).confirm(n, f)
+			t.tell(f.Treasury, func(a *account) { a.confirm(n, f) })
 			out.Confirmed = AddToSpans(out.Confirmed, n)
 		}
 	}
@@ -209,14 +209,15 @@ type arriving struct {
 
 func (t *Treasury) deposit(some []arriving) {
 	t.warmReceivers(some)
-	var a *account
-	for i := range some {
-		d := &some[i]
-		if a == nil || a.number != d.run.Treasury {
-			a = t.wake(d.run.Treasury)
-		}
-		d.run.From = a.originOf(d.run, d.coin)
-		t.receive(a, d)
+	for len(some) > 0 {
+		n := some[0].run.Treasury
+		t.tell(n, func(a *account) {
+			for ; len(some) > 0 && some[0].run.Treasury == n; some = some[1:] {
+				d := &some[0]
+				d.run.From = a.originOf(d.run, d.coin)
+				t.receive(a, d)
+			}
+		})
 	}
 }
 
@@ -258,7 +259,7 @@ func (t *Treasury) followVotes(s Span) {
 		t.warmCores(p, members)
 		for ; members != 0; members &= members - 1 {
 			f := &p.flights[bits.TrailingZeros64(members)]
-			t.wake(f.Treasury).commit(f)
+			t.tell(f.Treasury, func(a *account) { a.commit(f) })
 		}
 	}
 	for p, members := range t.group().flights.pagesOf(s) {
@@ -269,13 +270,14 @@ func (t *Treasury) followVotes(s Span) {
 // submitVouched marks as submitted those of a page's members that are committed and vouched for.
 func (t *Treasury) submitVouched(p *flightPage, members uint64) {
 	members &= p.members(Span{0, t.Committed().Templates}) & p.seenBy(t.charter.WeakQuorum())
-	t.warmOwners(p, members)
+	t.warmOwners(p, members, false)
 	for ; members != 0; members &= members - 1 {
 		i := bits.TrailingZeros64(members)
-		a := t.wake(p.flights[i].Treasury) // first: see [accounts.parked]
-		t.group().flights.change(p)
-		p.submitted |= 1 << i
-		a.submit(p.first+uint64(i), &p.flights[i])
+		t.tell(p.flights[i].Treasury, func(a *account) { // it is loaded first: see [accounts.parked]
+			t.group().flights.change(p)
+			p.submitted |= 1 << i
+			a.submit(p.first+uint64(i), &p.flights[i])
+		})
 	}
 }
 

@@ -135,11 +135,11 @@ type gather struct {
 // setTimer starts the timer afresh once all the requests that it was set for have been served, or if the policy
 // has another wait.
 func (a *account) setTimer() {
-	g, q, wait := &a.backlog.gather, a.backlog.line(forTurn), a.shareWait()
-	if q.Len() == 0 || a.shareUpTo() == 1 || wait == 0 {
+	g, wait := &a.backlog.gather, a.shareWait()
+	if wait == 0 || a.backlog.line(forTurn).Len() == 0 || a.shareUpTo() == 1 {
 		a.endGather()
 		*g = gather{}
-	} else if q.Peek() > g.last || wait != g.wait && !g.over {
+	} else if a.backlog.line(forTurn).Peek() > g.last || wait != g.wait && !g.over {
 		*g = gather{last: a.records.count, wait: wait}
 		a.roster.timers.set(setting{a.number, a.agreed.epoch}, wait)
 	}

@@ -111,23 +111,23 @@ func (a *account) movedInLastPage() bool {
 // together, before their requests', so that both make runs.
 func (t *Treasury) book(confirmed Span) {
 	g := t.group()
-	var a *account
 	for p, members := range g.flights.pagesOf(Span{confirmed.From, min(confirmed.To, g.flights.next)}) {
 		members &^= p.confirmed
-		t.warmOwners(p, members)
+		t.warmOwners(p, members, true)
 		for ; members != 0; members &= members - 1 {
 			i := bits.TrailingZeros64(members)
-			if f := &p.flights[i]; a == nil || a.number != f.Treasury {
-				a = t.wake(f.Treasury)
-			}
-			a.noteMovement()
-			a.leaving -= a.outflow(&p.flights[i])
-			if p.flights[i].kind == kindReturn {
-				a.bookReturn(&p.flights[i])
-			}
+			t.tell(p.flights[i].Treasury, func(a *account) { a.book(&p.flights[i]) })
 			p.confirmedAt[i] = g.books.now
 			g.events.add(transaction, p.first+uint64(i), 1)
 		}
+	}
+}
+
+func (a *account) book(f *flight) {
+	a.noteMovement()
+	a.leaving -= a.outflow(f)
+	if f.kind == kindReturn {
+		a.bookReturn(f)
 	}
 }
 

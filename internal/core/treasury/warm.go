@@ -2,8 +2,8 @@ package treasury
 
 import (
 	"math/bits"
-	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/prefetch"
 	"quorate/internal/core/request"
 )
@@ -18,26 +18,36 @@ const warmGroup = 32
 // An account is taken to be in that cache still, until so many others were fetched.
 const staysWarm = 128
 
-// warm comes before an epoch changes some accounts. It passes over those that are warm, or that are not in memory.
-func (t *Treasury) warm(numbers []uint32) {
+// warm comes before a step changes some accounts, the ith of which has the number that owner gives. It fetches each level of
+// all before the next. It passes over those that are warm. Those that are not in memory get their homes derived together.
+func (t *Treasury) warm(n int, owner func(i int) uint32, levels ...func(a *account, i int)) {
+	type found struct {
+		*account
+		i int
+	}
 	c := &t.accounts
-	var room [flightsInPage]*account
+	var room [flightsInPage]found
 	cold := room[:0]
-	for _, n := range numbers {
-		if a := c.find(n); a != nil && c.isCold(n) {
+	var absent []bitcoin.Place
+	for i := range n {
+		switch number := owner(i); {
+		case number >= t.Treasuries():
+		case c.find(number) == nil:
+			absent = append(absent, bitcoin.Place{Treasury: number})
+		case c.isCold(number):
 			c.warmings++
-			c.slots[n].warmed = c.warmings
-			prefetch.Value(c.slots[n].box)
-			cold = append(cold, a)
+			c.slots[number].warmed = c.warmings
+			cold = append(cold, found{c.find(number), i})
+			c.find(number).warmCore()
 		}
 	}
-	for _, a := range cold {
-		prefetch.Value(a.rules.Policy())
-		prefetch.Value(a.wallet)
-		a.warmEnds()
+	if len(absent) > 1 { // loading an account derives its home, and the deriver keeps what it needs for that
+		t.group().committee.Wallet().Deriver().WitnessScripts(absent)
 	}
-	for _, a := range cold {
-		a.pool.WarmEnds()
+	for _, level := range levels {
+		for _, a := range cold {
+			level(a.account, a.i)
+		}
 	}
 }
 
@@ -45,22 +55,20 @@ func (c *accounts) isCold(n uint32) bool {
 	return c.slots[n].warmed == 0 || c.warmings-c.slots[n].warmed > staysWarm
 }
 
-// warmReceivers is [Treasury.warm] for some deposits, and fetches their shelves too.
+// warmReceivers is [Treasury.warm] for some deposits.
 func (t *Treasury) warmReceivers(some []arriving) {
-	if t.Treasuries() == 1 {
-		return
-	}
-	var room [warmGroup]uint32
-	numbers := room[:len(some)]
-	for i := range some {
-		numbers[i] = some[i].run.Treasury
-	}
-	t.warm(numbers)
-	for i, n := range numbers {
-		if a := t.accounts.find(n); a != nil {
-			a.pool.WarmShelf(some[i].coin.Amount)
-		}
-	}
+	t.warm(len(some), func(i int) uint32 { return some[i].run.Treasury }, func(a *account, _ int) {
+		prefetch.Value(&a.pool)
+		a.deposits.WarmHead()
+		a.booked.WarmHead()
+	}, func(a *account, _ int) {
+		prefetch.Value(&a.rules.Policy().ScreenDeposits)
+		a.pool.Warm()
+		a.deposits.WarmPush()
+		a.booked.WarmPush()
+	}, func(a *account, i int) {
+		a.pool.WarmDeposit(some[i].coin.Amount)
+	})
 }
 
 // eachAwake yields the woken accounts, and fetches each a few turns ahead. A large epoch's don't fit in the cache
@@ -74,7 +82,6 @@ func (t *Treasury) eachAwake(yield func(int, *account) bool) {
 		}
 		if i+ahead < len(awake) {
 			prefetch.Value(awake[i+ahead].rules.Policy())
-			awake[i+ahead].backlog.warm(forTurn)
 		}
 		if !yield(i, a) {
 			return
@@ -84,7 +91,12 @@ func (t *Treasury) eachAwake(yield func(int, *account) bool) {
 
 // warmCore fetches what every step reads of an account. It reads nothing itself.
 func (a *account) warmCore() {
-	prefetch.Between(&a.number, &a.pool)
+	if a == nil { // it never is, but the compiler's own check would read it, and wait for that
+		return
+	}
+	prefetch.Between(&a.number, &a.backlog.unopened.Queue)
+	a.backlog.unopened.WarmHead()
+	a.rules.WarmCore()
 	a.pool.WarmSums()
 }
 
@@ -98,37 +110,70 @@ func (t *Treasury) warmPayers(at int) {
 	}
 	if a := payer(3); a != nil {
 		prefetch.Value(&a.pool)
+		prefetch.Value(&a.rules)
 		prefetch.Value(a.wallet)
+		a.backlog.warm(forTurn)
 	}
 	if a := payer(2); a != nil {
 		a.pool.Warm()
+		a.rules.WarmNames()
 	}
 	if a := payer(1); a != nil {
-		a.pool.WarmCoins()
+		a.pool.WarmPick(a.backlog.line(forTurn).most)
+	}
+	if a := payer(0); a != nil {
+		a.pool.WarmCoin(a.backlog.line(forTurn).most)
 	}
 }
 
 // warmSenders is [Treasury.warm] for the treasuries that some withdrawals name.
 func (t *Treasury) warmSenders(items []request.Withdrawal) {
-	var room [admitGroup]uint32
-	numbers := room[:len(items)]
-	for i := range items {
-		numbers[i] = items[i].Treasury
-	}
-	t.warm(numbers)
+	t.warm(len(items), func(i int) uint32 { return items[i].Treasury }, func(a *account, _ int) {
+		prefetch.Between(&a.rules, &a.statement)
+		a.statement.WarmHead()
+		prefetch.Value(&a.unassigned)
+	}, func(a *account, _ int) {
+		prefetch.Value(a.wallet)
+		a.rules.WarmNames()
+		a.backlog.warm(forTurn)
+		a.statement.WarmPush()
+		a.pool.Warm()
+	}, func(a *account, _ int) {
+		a.rules.WarmRequesters()
+		a.pool.WarmLargest()
+	})
 }
 
-// warmOwners is [Treasury.warm] for the treasuries of some of a page's flights.
-func (t *Treasury) warmOwners(p *flightPage, members uint64) {
+// warmOwners is [Treasury.warm] for the treasuries of some of a page's flights, which the ledger has got or has confirmed.
+func (t *Treasury) warmOwners(p *flightPage, members uint64, confirmed bool) {
 	if t.Treasuries() == 1 {
 		return
 	}
-	var room [flightsInPage]uint32
-	owners := room[:0]
+	var room [flightsInPage]*flight
+	some := room[:0]
 	for ; members != 0; members &= members - 1 {
-		owners = append(owners, p.flights[bits.TrailingZeros64(members)].Treasury)
+		some = append(some, &p.flights[bits.TrailingZeros64(members)])
+		prefetch.Value(some[len(some)-1])
 	}
-	t.warm(slices.Compact(owners))
+	t.warm(len(some), func(i int) uint32 { return some[i].Treasury }, func(a *account, _ int) {
+		prefetch.Value(&a.pool)
+		if confirmed {
+			a.booked.WarmHead()
+		}
+	}, func(a *account, i int) {
+		prefetch.Value(a.wallet)
+		some[i].warmTexts()
+		a.pool.Warm()
+		if confirmed {
+			a.booked.WarmPush()
+		}
+	}, func(a *account, i int) {
+		change := some[i].Outputs[len(some[i].Outputs)-1].Amount
+		a.pool.WarmOutput(change)
+		if confirmed {
+			a.pool.WarmDeposit(change)
+		}
+	})
 }
 
 // warmCores is [Treasury.warmOwners] for a step that changes no coin.
@@ -145,20 +190,13 @@ func (c *accounts) warmForSaving(numbers []uint32) {
 		prefetch.Value(c.slots[n].box)
 	}
 	for _, n := range numbers {
-		c.find(n).warmEnds()
-		c.find(n).pool.WarmChanges()
+		a := c.find(n)
+		a.backlog.warm(forTurn)
+		a.statement.WarmSave()
+		a.deposits.WarmSave()
+		a.booked.WarmSave()
+		a.pool.WarmChanges()
 	}
-}
-
-// warmEnds fetches the places at which an account grows.
-func (a *account) warmEnds() {
-	for _, why := range served {
-		a.backlog.warm(why)
-	}
-	a.statement.Warm()
-	a.deposits.Warm()
-	a.booked.Warm()
-	a.pool.Warm()
 }
 
 func (ls *lines) warm(why reason) { prefetch.Value(ls.opened[why]) }

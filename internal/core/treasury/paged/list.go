@@ -30,6 +30,13 @@ func (l *List[T]) keep(i int) {
 	l.store.Note(func() { l.items[i], other = other, l.items[i] })
 }
 
+// Append adds an item at the end.
+func (l *List[T]) Append(item T) {
+	if l.items = append(l.items, item); l.store.trying {
+		l.noteToggle(len(l.items)-1, item, true)
+	}
+}
+
 // Insert adds an item at a place.
 func (l *List[T]) Insert(i int, item T) {
 	if l.items = slices.Insert(l.items, i, item); l.store.trying {

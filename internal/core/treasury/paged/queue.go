@@ -60,8 +60,14 @@ func NewQueue[T any](s *Store, key Key, f *Format[T]) Queue[T] {
 	return Queue[T]{store: s, format: f, key: key}
 }
 
-// Warm fetches what a push or a save uses into the processor's cache.
-func (q *Queue[T]) Warm() { prefetch.Slice(q.back) }
+// WarmHead fetches into the processor's cache what a push or [Queue.Len] reads of the queue itself.
+func (q *Queue[T]) WarmHead() { prefetch.Between(&q.format, &q.front) }
+
+// WarmPush follows that, and fetches where the next item goes.
+func (q *Queue[T]) WarmPush() { prefetch.End(q.back) }
+
+// WarmSave follows it too, and fetches what a save reads.
+func (q *Queue[T]) WarmSave() { prefetch.Slice(q.back) }
 
 // Len returns the number of items.
 func (q *Queue[T]) Len() uint64 { return q.tail - q.head }

@@ -80,7 +80,7 @@ func (p *Pool) takeInventory() {
 
 // appendInventory stores a shelf's number as the step from the last, and its value as what is above the least possible.
 func (p *Pool) appendInventory(dst []byte) []byte {
-	dst = codec.AppendUvarint(bitcoin.AppendCoins(dst, p.till.Peek()), p.trays)
+	dst = codec.AppendUvarint(bitcoin.AppendCoins(dst, p.till.closeGaps(p.store)), p.trays)
 	i, last := -1, -1
 	for _, s := range p.shelves.items.Peek() {
 		if i = p.shelves.set.from(i + 1); s.count > 0 {

@@ -51,7 +51,7 @@ func (p *Pool) values(i int, upTo Stage, valueOf func(Ref) bitcoin.Amount) iter.
 // confirmedValues is for a shelf that has a confirmed coin.
 func (p *Pool) confirmedValues(i int) iter.Seq[bitcoin.Amount] {
 	return func(yield func(bitcoin.Amount) bool) {
-		first, number := slices.Values(p.till.Peek()), p.shelves.peek(i).tray
+		first, number := p.till.all(), p.shelves.peek(i).tray
 		if p.queued() {
 			first = p.queues[i].Peek().All()
 		}

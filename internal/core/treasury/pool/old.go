@@ -150,7 +150,7 @@ func (p *Pool) advance(w *walk, h *hauling) bool {
 	}
 	taken := func(c bitcoin.Coin) bool { return shelfOf(c.Amount) == w.shelf && c.Wallet() < p.present && h.add(c) }
 	if p.inTill.has(w.shelf) {
-		p.fillTill(slices.DeleteFunc(slices.Clone(p.till.Peek()), taken))
+		p.fillTill(slices.DeleteFunc(slices.Collect(p.till.all()), taken))
 	}
 	for h.goesOn() {
 		switch {

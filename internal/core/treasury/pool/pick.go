@@ -171,7 +171,7 @@ func (p *Pool) next(i int) bitcoin.Coin {
 	case p.queued():
 		return p.queue(i).Peek()
 	case p.inTill.has(i):
-		return p.till.Peek()[p.findInTill(i, 0)]
+		return *p.till.at(p.till.find(i, 0))
 	}
 	return p.newestOnTray(i).Coin
 }

@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/prefetch"
 	"quorate/internal/core/treasury/paged"
 )
 
@@ -70,7 +69,7 @@ type Pool struct {
 
 	queues []*paged.Box[coinQueue] `state:"shared"` // of pool 0, by shelf; nil if never used
 
-	till   *paged.List[bitcoin.Coin] // of the others, oldest first
+	till   *till `state:"shared"` // of the others; it undoes its own changes
 	inTill shelfSet
 	trays  uint64 // the number of the newest
 
@@ -89,52 +88,16 @@ type Pool struct {
 // the first pick.
 func New(s *paged.Store, space byte, number uint32, outputs Outputs) *Pool {
 	together := &struct {
-		till        paged.List[bitcoin.Coin]
+		till        till
 		shelves     paged.List[shelf]
 		unconfirmed paged.List[unconfirmed]
-	}{*paged.NewList[bitcoin.Coin](s), *paged.NewList[shelf](s), *paged.NewList[unconfirmed](s)}
+	}{newTill(s), *paged.NewList[shelf](s), *paged.NewList[unconfirmed](s)}
 	p := &Pool{store: s, space: space, number: number, outputs: outputs, till: &together.till}
 	p.shelves.items, p.unconfirmed.items = &together.shelves, &together.unconfirmed
 	if p.queued() {
 		p.queues = make([]*paged.Box[coinQueue], shelves)
 	}
 	return p
-}
-
-// Warm fetches what most changes use into the processor's cache.
-func (p *Pool) Warm() {
-	prefetch.Value(p.till)
-	prefetch.Value(p.unconfirmed.items)
-}
-
-// WarmChanges fetches what a save reads.
-func (p *Pool) WarmChanges() { prefetch.Slice(p.changes) }
-
-// WarmEnds follows [Pool.Warm], and fetches where the next coin goes.
-func (p *Pool) WarmEnds() {
-	prefetch.End(p.till.Peek())
-	prefetch.End(p.changes)
-	prefetch.Slice(p.unconfirmed.items.Peek())
-}
-
-// WarmCoins fetches what a pick reads.
-func (p *Pool) WarmCoins() {
-	prefetch.Slice(p.till.Peek())
-	prefetch.Slice(p.shelves.items.Peek())
-	p.WarmEnds()
-}
-
-// WarmShelf follows [Pool.Warm], and fetches the shelf for a new coin.
-func (p *Pool) WarmShelf(value bitcoin.Amount) {
-	if i := shelfOf(value); p.shelves.set.has(i) {
-		prefetch.Value(p.shelves.peek(i))
-	}
-}
-
-// WarmSums fetches what is read of a pool that nothing is added to or taken from. It reads nothing itself.
-func (p *Pool) WarmSums() {
-	prefetch.Between(&p.total, &p.queues)
-	prefetch.Between(&p.changes, &p.search)
 }
 
 // SetPrice sets the price for picks and for [Pool.Worth].

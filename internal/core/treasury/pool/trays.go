@@ -58,14 +58,17 @@ func (p *Pool) trayKey(tray uint64) paged.Key {
 // Stow puts away what has come in, once the changes pass [ShortList] or [LongList]. Call it after adding coins, before a pick or a save.
 // The more coins it finds, the fewer shelves share a tray.
 func (p *Pool) Stow(list int) {
-	if len(p.changes) > list {
+	if p.NeedsStowing(list) {
 		p.emptyTill()
 		p.takeInventory()
 	}
 }
 
+// NeedsStowing reports whether [Pool.Stow] would do anything.
+func (p *Pool) NeedsStowing(list int) bool { return len(p.changes) > list }
+
 func (p *Pool) emptyTill() {
-	till := p.till.Peek()
+	till := p.till.closeGaps(p.store)
 	if len(till) < keptCoins+trayCoins {
 		return
 	}
@@ -89,26 +92,15 @@ func (p *Pool) emptyTill() {
 }
 
 func (p *Pool) fillTill(coins []bitcoin.Coin) {
-	p.till.Replace(coins)
+	p.till.fill(p.store, coins)
 	p.inTill = shelfSet{}
 	for i := range coins {
 		p.inTill.put(shelfOf(coins[i].Amount), true)
 	}
 }
 
-// findInTill returns the place of a shelf's oldest coin in the till from a place on, or -1.
-func (p *Pool) findInTill(i, from int) int {
-	till, low, high := p.till.Peek(), floor(i), floor(i+1)
-	for place := from; place < len(till); place++ {
-		if till[place].Amount >= low && till[place].Amount < high {
-			return place
-		}
-	}
-	return -1
-}
-
 func (p *Pool) addToTill(c bitcoin.Coin) {
-	p.till.Insert(len(p.till.Peek()), c)
+	p.till.add(c)
 	p.inTill.put(shelfOf(c.Amount), true)
 	if p.unlisted = len(p.changes) > LongList; !p.unlisted {
 		p.changes = c.AppendAfter(append(p.changes, added), nil)
@@ -116,10 +108,9 @@ func (p *Pool) addToTill(c bitcoin.Coin) {
 }
 
 func (p *Pool) takeFromTill(i int) bitcoin.Coin {
-	place := p.findInTill(i, 0)
-	c := p.till.Peek()[place]
-	p.till.Delete(place)
-	p.inTill.put(i, p.findInTill(i, place) >= 0)
+	place := p.till.find(i, 0)
+	c := p.till.take(place)
+	p.inTill.put(i, p.till.find(i, place) >= 0)
 	p.changes = codec.AppendUvarint(append(p.changes, takenFromTill), uint64(c.Amount))
 	return c
 }

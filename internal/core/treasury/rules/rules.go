@@ -15,23 +15,27 @@ import (
 
 // Book is the rules of one treasury. The whole group has one too, with an empty policy, for its own votes.
 type Book struct {
+	// Every epoch that wakes the treasury reads these: see warm.go.
+	policy  *charter.Policy `state:"shared"`
+	paused  bool
+	members []member // nil until one has approved something
+	quotas  []quota  // none is empty
+	due     due
+	closure closure `state:"shared"`
+	volume  volume
+
 	store    *paged.Store
 	space    byte
 	treasury uint32           // or [charter.Group]
 	charter  *charter.Charter `state:"shared"`
 
 	version uint64
-	paused  bool
-	policy  *charter.Policy `state:"shared"`
-	names   []string        `state:"shared"` // every requester there has ever been; records hold an index
-	keys    keys            `state:"shared"`
-	dirty   bool            // the five above
+	names   []string `state:"shared"` // every requester there has ever been; records hold an index
+	keys    keys     `state:"shared"`
+	dirty   bool     // the three above, the policy and the pause
 
 	pauses *uint64 `state:"shared"` // see [Book.CountPauses]; nil counts none
 	born   uint64  // how many of those came before the treasury
-
-	closure closure `state:"shared"`
-	due     due
 
 	oldNames int // how many names there were when plan 3 began, or at a later founding
 
@@ -45,9 +49,6 @@ type Book struct {
 	lists       *Lists            `state:"shared"` // or nil
 	terms       *terms            `state:"shared"` // or nil, if it shares none
 	listed      []*list           `state:"shared"` // the policy's
-	members     []member          // nil until one has approved something
-	volume      volume
-	quotas      []quota // none is empty
 	quotasPaged bool
 }
 
