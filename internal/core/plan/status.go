@@ -1,6 +1,10 @@
 package plan
 
-import "quorate/internal/core/treasury"
+import (
+	"time"
+
+	"quorate/internal/core/treasury"
+)
 
 // Status is the plan after one epoch, as far as that is small. It never changes, so any goroutine may keep and read it.
 //
@@ -8,6 +12,7 @@ import "quorate/internal/core/treasury"
 type Status struct {
 	Version     int
 	TakesUptime bool
+	Time        time.Time
 
 	Vote            treasury.Vote
 	Committed       treasury.Mark
@@ -68,7 +73,7 @@ type Member struct {
 func statusOf(t *treasury.Treasury, members int) *Status {
 	first := t.First()
 	s := &Status{
-		Version: t.Version(), TakesUptime: t.TakesUptime(),
+		Version: t.Version(), TakesUptime: t.TakesUptime(), Time: t.Time(),
 		Vote: t.Vote(), Committed: t.Committed(), NearlyCommitted: t.NearlyCommitted(),
 		Position: t.Position(), LedgerHash: t.LedgerHash(), Confirmations: t.Confirmations(), Horizon: t.Horizon(), Unsearched: t.Unsearched(),
 		Cursor: t.Cursor(), DatedCursor: t.DatedCursor(), Requests: t.Requests(), Refusals: t.Refusals(), Waiting: t.Waiting(),
