@@ -84,8 +84,14 @@ func (f *Follower) checkBriefs() {
 	}
 }
 
-// abridge returns a report as the signer's block should have it.
-func (f *Follower) abridge(whole treasury.Report) treasury.Report {
+// abridge returns a report as the signer's block should have it, after so many others.
+//
+// A block has many only after an outage. The plan would drop a lone whole report that far ahead, and all confirmations
+// would then wait out [briefPatience]. So those go whole, and the next block's too.
+func (f *Follower) abridge(whole treasury.Report, after int) treasury.Report {
+	if after >= treasury.BriefReach/2 {
+		f.briefs.wholeUntil = max(f.briefs.wholeUntil, whole.Position+treasury.BriefReach)
+	}
 	if whole.Position <= f.briefs.wholeUntil || f.cfg.Carries(&whole) {
 		return whole
 	}

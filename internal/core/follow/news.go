@@ -96,7 +96,7 @@ func (f *Follower) TakeNews(payload *treasury.Payload) (c Carried) {
 		if events >= BlockEvents || size >= blockReportBytes || len(payload.Reports) == treasury.MaxReports || report.Position > last {
 			break
 		}
-		told := f.abridge(report)
+		told := f.abridge(report, len(payload.Reports))
 		payload.Reports, events, size = append(payload.Reports, told), events+reportEvents(report), size+told.Size()
 		c.reports, f.reported = true, report.Position
 	}

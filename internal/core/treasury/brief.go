@@ -9,6 +9,10 @@ import "crypto/sha256"
 // the room that a liar's can take.
 const heldAhead = 64
 
+// BriefReach is how far past [Treasury.Position] one whole report is sure to be enough. Further on, it counts only if it
+// is ordered after the brief ones.
+const BriefReach = heldAhead
+
 // Brief returns the brief form of a whole report.
 func (p *Report) Brief() Report {
 	return Report{Position: p.Position, Digest: sha256.Sum256(p.append(make([]byte, 0, p.Size())))}
