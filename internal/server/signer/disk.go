@@ -144,6 +144,9 @@ func (s *Signer) newLife() (life, error) {
 	if d.folder.Facts.Get(store.Suspect) != nil { // it went on past a damaged batch
 		s.noteDamage()
 	}
+	if state, ok := d.folder.State.(store.Prefetcher); ok {
+		go treasury.Prefetch(state) // closing the folder waits for it, or makes it return
+	}
 	fingerprint := s.Charter().Fingerprint()
 	d.filters = s.cfg.Filters.NewCache(d.folder.Dir(), fingerprint[:], d.folder.State, s.cfg.Log)
 	var l life

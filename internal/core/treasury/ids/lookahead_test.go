@@ -32,6 +32,8 @@ type prefetchingKV struct {
 
 func (kv prefetchingKV) Prefetch([]byte) { kv.keys.Add(1) }
 
+func (prefetchingKV) PrefetchRange(store.Range, int) {}
+
 // startAhead is like start, on a machine whose memory is small beside the file.
 func (x *oldIndex) startAhead() (reads, prefetched *atomic.Int64) {
 	_ = x.cache.Close()
