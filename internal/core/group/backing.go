@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,7 +28,10 @@ var backedBound, backedLapsed = []byte{1}, []byte{0}
 // backedFacts are those that a restored disk needs. The floor and the proofs are about the disk's own state, which is later than the backup's.
 var backedFacts = []store.Fact{store.Era, factIntegrity, factGaps, factHalt, factMark, factMoved, factLapses, factBacked}
 
-var errBackupSlow = errors.New("it doesn't answer in time")
+var (
+	errBackupSlow   = errors.New("it doesn't answer in time")
+	errBackupBegins = errors.New("nothing has failed, but it has yet to catch up, as after a start or a copy")
+)
 
 // Backup says how a member is backed up.
 type Backup struct {
@@ -221,12 +225,14 @@ func (b *backing) free(now time.Time, recorded bool) {
 	if recorded && !b.put(factBacked, backedLapsed) {
 		return
 	}
+	reason := cmp.Or(b.stream.Problem(), errBackupBegins)
 	if b.stream.Whole() {
+		reason = errBackupSlow
 		b.stream.Abandon(now, errBackupSlow)
 	}
 	b.bound, b.pleading, b.slow = false, false, false
 	b.ask() // a later entry must bind the member again
-	b.cfg.Log.Warn("going on without the backup", "recorded_by_peers", recorded)
+	b.cfg.Log.Warn("going on without the backup", "reason", reason, "recorded_by_peers", recorded)
 }
 
 // Unbacked says what is wrong with the member's backup, or returns "".

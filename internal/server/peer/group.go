@@ -341,7 +341,7 @@ func (r *route) problem() (text string, refused bool) {
 	case d == nil:
 		return "connecting", false
 	case d.linked():
-		return fmt.Sprintf("it answers at %s, but is not serving the charter with fingerprint %x", r.endpoint, ours), true
+		return fmt.Sprintf("it answers at %s, but is still starting, or is not serving the charter with fingerprint %x", r.endpoint, ours), true
 	case d.err != nil:
 		return d.err.Error(), isRefusal(d.err)
 	}

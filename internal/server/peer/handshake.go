@@ -55,7 +55,7 @@ func (n *Network) readHello(in io.Reader) (h hello, err error) {
 		return h, errProtocol
 	}
 	if h.Stranger {
-		return h, refusal{errors.New("it is not serving any charter that has this signer's identity key")}
+		return h, refusal{errors.New("it is still starting, or is not serving any charter that has this signer's identity key")}
 	}
 	return h, nil
 }
