@@ -217,12 +217,20 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 }
 
 func (p *Parser) decodeBlock(data []byte) (*order.Block, error) {
+	return p.decodeUnless(data, func(order.Ref) bool { return false })
+}
+
+// decodeUnless only skims the payload of a block whose place is settled, if the codec can.
+func (p *Parser) decodeUnless(data []byte, settled func(order.Ref) bool) (*order.Block, error) {
 	b, err := p.Group.Decode(data)
 	if err != nil {
 		return nil, err
 	}
 	if b.Format == order.BlockFormat && len(b.Attested) != receipt.HeadsSize {
 		return nil, fmt.Errorf("block: it attests %d bytes, not %d", len(b.Attested), receipt.HeadsSize)
+	}
+	if s, ok := p.codec.(Skimmer); ok && settled(b.Ref) {
+		return b, s.Skim(b)
 	}
 	return b, p.codec.Decode(b)
 }

@@ -213,7 +213,7 @@ func (s *State) restoreBlocks(now time.Time) {
 		return
 	}
 	s.OK(s.disk.Blocks.Read(s.order.Oldest(), func(_ uint64, data []byte) bool {
-		b, err := s.parser.decodeBlock(data)
+		b, err := s.parser.decodeUnless(data, s.order.Settled)
 		if s.OK(corrupt("a stored block", err)) {
 			s.order.Restore(now, b)
 			s.noteSigned(b)

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/order"
 )
 
 // teeLog gives each record to a second log too, as a backup does.
@@ -52,4 +53,37 @@ func TestAStartStoresTheCheckpointsOfALongHistoryAsItGoes(t *testing.T) {
 	require.EqualValues(t, 7*200, m.app.(*adder).sum)
 	require.Greater(t, state.writes, 5)
 	require.Less(t, len(m.State().storage.pending), 5)
+}
+
+// skimmer notes the rounds of the blocks that it skims, and leaves those without a payload.
+type skimmer struct {
+	*adder
+	rounds []uint64
+}
+
+func (s *skimmer) Skim(b *order.Block) error {
+	s.rounds, b.Content = append(s.rounds, b.Round), addend(0)
+	return nil
+}
+
+func TestAStartOnlySkimsTheBlocksThatAreOrdered(t *testing.T) {
+	g := &adders{t: t, now: start, unsent: slices.Repeat([]addend{200}, 7)}
+	var disk store.Disk
+	for i := range 7 {
+		disk = memstore.New().Disk
+		must(t, found(disk))
+		g.members = append(g.members, openMember(t, g.now, i, disk))
+	}
+	g.play(100 * time.Millisecond)
+	last := g.members[6]
+	stored, _ := last.State().Stored()
+	require.Positive(t, stored)
+
+	codec, cfg := &skimmer{adder: new(adder)}, *last.cfg
+	cfg.Parser = NewParser(seven.Committee, codec)
+	m, err := Open(g.now, cfg, disk, codec.adder, new(Outbox))
+	must(t, err)
+	require.Contains(t, codec.rounds, stored)
+	require.Equal(t, last.State().order.Next(), m.State().order.Next())
+	require.Equal(t, last.app.(*adder).sum, codec.sum)
 }

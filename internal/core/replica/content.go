@@ -52,21 +52,34 @@ func (contents) Verify(b *order.Block, c *charter.Committee) error {
 
 func (c contents) Decode(b *order.Block) error {
 	r := codec.NewReader(b.Payload)
+	decoded := readPreface(r)
+	decoded.Payload, b.Content = treasury.ReadPayload(r, c.charter), decoded
+	if err := r.Close(); err != nil {
+		return err
+	}
+	b.Decoded = decoded.Payload.Footprint()
+	return nil
+}
+
+// Skim implements [group.Skimmer].
+func (contents) Skim(b *order.Block) error {
+	r := codec.NewReader(b.Payload)
+	skimmed := readPreface(r)
+	skimmed.Payload, b.Content = treasury.ReadPayloadHead(r), skimmed
+	return r.Err()
+}
+
+// readPreface reads all of a content that comes before its payload.
+func readPreface(r *codec.Reader) *Content {
 	var incarnation [4]byte
 	r.Fill(incarnation[:])
 	reported := func() time.Duration {
 		return time.Duration(r.Int(int(cosign.MaxReported.Milliseconds()))) * time.Millisecond
 	}
-	b.Content = &Content{
+	return &Content{
 		Incarnation: uint64(binary.LittleEndian.Uint32(incarnation[:])), Mark: r.Uvarint(), Unsure: r.Bool(), Pledge: r.Bytes(maxPledge),
 		LoadReport: cosign.LoadReport{Backlog: reported(), Distance: reported()},
-		Payload:    treasury.ReadPayload(r, c.charter),
 	}
-	if err := r.Close(); err != nil {
-		return err
-	}
-	b.Decoded = content(b).Payload.Footprint()
-	return nil
 }
 
 func content(b *order.Block) *Content { return b.Content.(*Content) }

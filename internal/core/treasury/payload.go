@@ -91,10 +91,16 @@ func (p *Payload) Append(dst []byte) []byte {
 	return dst
 }
 
-// ReadPayload decodes what [Payload.Append] wrote. It checks no signature.
-func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
+// ReadPayloadHead decodes the first fields of a payload, which say how its author fares, and leaves the rest unread.
+func ReadPayloadHead(r *codec.Reader) *Payload {
 	p := &Payload{Speaks: r.Int(maxVersion), Clock: int64(r.Uvarint()), FeeRate: bitcoin.Amount(r.Uvarint()), Vote: readVote(r), View: readView(r)}
 	p.Full = r.Bool()
+	return p
+}
+
+// ReadPayload decodes what [Payload.Append] wrote. It checks no signature.
+func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
+	p := ReadPayloadHead(r)
 	requests, events := 0, 0
 	p.Batches = readList(r, MaxBatches, 1, func(r *codec.Reader) *request.Batch {
 		b := request.ReadBatch(r, c.Network)
