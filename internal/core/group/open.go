@@ -16,8 +16,9 @@ import (
 
 // The member's keys in the state. Their formats are covered by the data folder's version.
 var (
-	keyProgress = []byte(checkpoint.FirstKey + "progress")
-	keyEnd      = []byte("\xff\xff")
+	keyProgress  = []byte(checkpoint.FirstKey + "progress")
+	keyDistances = []byte("\x00replica/distances")
+	keyEnd       = []byte("\xff\xff")
 )
 
 // ErrFounded is returned by [Found] for a disk that a signer has already used.
@@ -145,6 +146,8 @@ func (m *Member) openState(now time.Time) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	st.distances, _ = m.disk.State.Get(keyDistances) // it can do without them, and meets a failed disk in the next read
+	o.RecallDistances(st.distances)
 	st.absences = newAbsences(m.cfg.Charter.Size(), &m.cfg.Limits)
 	s := m.assemble(now, o, st)
 	if s.standing.base, s.standing.ended, err = Ended(pages); err != nil {
