@@ -4,6 +4,11 @@ VERSION ?= $(shell git describe --tags --match 'v[0-9]*' --always --dirty 2>/dev
 GO_BUILD := CGO_ENABLED=1 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 RELEASE = quorate-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
+# libsecp256k1's own build has the 86 KiB table for signing, and go-ethereum's has one of 22. The signatures
+# are the same, and come sooner: see journal/around-the-signature.md. Tests get it too.
+SIGNING_TABLE := -DCOMB_BLOCKS=43 -DCOMB_TEETH=6
+export CGO_CFLAGS := $(filter-out $(SIGNING_TABLE),$(shell go env CGO_CFLAGS)) $(SIGNING_TABLE)
+
 GOLANGCI_VERSION := v2.15.0
 GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
 
