@@ -40,8 +40,10 @@ _FLOOR = 128  # the least that a batch counts in its lane's window
 # of a flood's window can be in front of another treasury's call.
 _NARROW = 2000
 _MAX_FRESH = 255  # of a shared batch, in a client of several: signers take more for a backlog's
+_FEW = 4  # queued withdrawals, of a treasury that is quiet
 
 # In seconds.
+_STALE_AFTER = 3.0  # twice what a group across regions needs from its return to its first answer
 _LEAST_GAP, _GAP_PER_RATE, _MOST_GAP = 0.001, 5e-6, 0.011  # 11 ms from 2,000 a second
 _RATE_MEMORY = 0.1
 
@@ -94,7 +96,7 @@ class Batcher:
         arrivals, now = self._admit(), time.monotonic()
         self._rate = (self._rate * _RATE_MEMORY + arrivals) / (_RATE_MEMORY + now - self._paced)
         self._paced = now
-        self._thin()
+        self._thin(now)
         for lane in [self._shared, *self._own.values(), self._backlog]:
             while items := self._take(lane, now):
                 lane.room -= max(len(items), _FLOOR)
@@ -148,8 +150,9 @@ class Batcher:
     def _spans(self, lane: Lane) -> bool:
         return lane is self._shared or lane is self._backlog
 
-    def _thin(self) -> None:
-        """Halves the shared queue once it is too long. Among equals, the newest calls stay."""
+    def _thin(self, now: float) -> None:
+        """Halves the shared queue once it is too long. Among equals, the newest calls stay. So do
+        a quiet treasury's, whatever else is queued, until they have waited through an outage."""
         if not self._backlog.queue:
             self._behind.clear()
         queue = self._shared.queue
@@ -164,6 +167,8 @@ class Batcher:
         for treasury, load in loads.most_common():
             if queued <= _MAX_ITEMS // 2:
                 break
+            if load <= _FEW and now - queue[calls[treasury][0]][0] < _STALE_AFTER:
+                continue
             queued -= load
             self._behind.add(treasury)
             for call in calls[treasury]:

@@ -33,6 +33,19 @@ class LanesTest(unittest.TestCase):
         self.assertEqual(list(batcher._backlog.queue), calls[_MAX_LANES:])
         self.assertIs(batcher._lane(self.call(1000)), batcher._shared)
 
+    def test_a_quiet_treasury_stays_ahead_while_the_group_returns(self) -> None:
+        batcher, back = self.batcher, 10.0
+        batcher._treasuries = {0, 1}
+        for treasury in range(1, 2 * _MAX_ITEMS):
+            old = self.call(treasury)
+            batcher._enqueue(old, back - 5, old.items)
+        quiet = [self.call(0), self.call(0)]
+        for i, call in enumerate(quiet):
+            batcher._enqueue(call, back + i, call.items)
+        batcher._thin(back + 1.4)
+        self.assertEqual(list(batcher._shared.queue)[-2:], quiet)
+        self.assertEqual(len(batcher._shared.queue), _MAX_ITEMS // 2)
+
     def test_a_lane_that_only_awaits_confirmations_is_given_to_another(self) -> None:
         batcher = self.batcher
         calls = [self.flood(treasury) for treasury in range(_MAX_LANES)]
