@@ -158,6 +158,12 @@ func TestNewWorkIsOfferedToASignerWithNoQuorumAndTheOutagesCallsTakeNoRoom(t *te
 		r.begin(0, k, 1)(&Error{Code: request.CodeNoQuorum})
 		r.begin(1, k, 1)(&Error{Code: CodeUnavailable})
 		time.Sleep(defaultRest)
+		if _, ok := r.knock(k); ok {
+			w.Error("a batch is offered to one that is down, while the group may be up")
+		}
+		r.begin(2, k, 1)(&Error{Code: request.CodeNoQuorum})
+		r.shun(2)
+		time.Sleep(defaultRest)
 		if _, ok := r.knock(new(kind)); ok {
 			w.Error("a backlog's batch is offered")
 		}

@@ -7,23 +7,31 @@ import (
 
 // knock returns a signer that had no quorum when it was last heard, for a batch of new work that finds no other. Waiting for
 // a probe to be ordered would double the wait of the first calls after an outage. Each signer gets a few such batches a second.
+// None does unless so many are down that the group may have stopped, since one that lies or is cut off would only hold them.
 func (r *router) knock(k *kind) (signer int, ok bool) {
 	if !k.knocks {
 		return 0, false
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
+	now, down := time.Now(), 0
 	for i := range r.signers {
-		s := &r.signers[i]
-		if s.down && !s.stalled.IsZero() && !now.Before(k.rooms[i].restUntil) && (!ok || s.way() < r.signers[signer].way()) {
+		s, room := &r.signers[i], k.rooms[i]
+		if !s.down {
+			continue
+		}
+		down++
+		room.withheld = 0 // a signer that returns puts the outage's batches aside, so those take no room from new ones
+		suits := !s.stalled.IsZero() && now.After(s.shunUntil) && room.open(now)
+		if suits && (!ok || s.way() < r.signers[signer].way()) {
 			signer, ok = i, true
 		}
 	}
-	if ok { // a signer that returns puts the outage's batches aside, so those take no room from new ones
-		k.rooms[signer].withheld, k.rooms[signer].restUntil = 0, now.Add(defaultRest)
+	if !ok || down < r.weakQuorum {
+		return 0, false
 	}
-	return signer, ok
+	k.rooms[signer].withheld, k.rooms[signer].restUntil = 0, now.Add(defaultRest)
+	return signer, true
 }
 
 // outdated reports whether a call's error says nothing of the signer now. After an outage, the calls that it held up run out
