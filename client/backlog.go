@@ -175,5 +175,5 @@ func (b *batch) shedLate(now time.Time) {
 
 // late reports whether a call is stale, or its treasury has fallen behind. It is the same for a treasury's calls that were sent together.
 func (c *call) late(now time.Time) bool {
-	return len(c.flow.stocked) > 0 || now.Sub(c.queuedAt) >= staleAfter
+	return c.flow.behind > 0 || now.Sub(c.queuedAt) >= staleAfter
 }

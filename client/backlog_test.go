@@ -146,6 +146,27 @@ func TestACallWhoseTryFailsFollowsItsTreasuryIntoTheBacklog(t *testing.T) {
 	}
 }
 
+// Busy treasuries would otherwise return to new work with each turn that they get, and fill its queues again.
+func TestATreasuryIsBehindUntilItsBacklogIsAnswered(t *testing.T) {
+	b, now := newBook(DefaultMaxPending), time.Now()
+	shared := &batcher{shared: true, backlog: &batcher{shared: true, stock: new(stock)}}
+	next := func() *call {
+		c := &call{flow: b.enter(0), batcher: shared}
+		b.route(c, now)
+		return c
+	}
+	old := next()
+	shared.push(now, old)
+	shared.fallBehind(old)
+	shared.backlog.stock.refill(nil, maxBatch)
+	if next().batcher != shared.backlog {
+		t.Error("a call overtakes one that has left the stock")
+	}
+	if old.await(false); next().batcher != shared {
+		t.Error("a call joins the backlog after its treasury has left it")
+	}
+}
+
 func TestNewWorkIsOfferedToASignerWithNoQuorumAndTheOutagesCallsTakeNoRoom(t *testing.T) {
 	calmly(t, nil, func(w *world) {
 		r, k, full := w.client.router, &kind{knocks: true}, &Error{Code: CodeOverloaded}

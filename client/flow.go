@@ -30,6 +30,7 @@ type ref struct {
 type flow struct {
 	pending    int
 	unanswered int
+	behind     int // those of them that are the backlog's
 	evictedAt  time.Time
 	stocked    []*call // see [stock]
 
@@ -90,7 +91,7 @@ func (b *book) route(c *call, now time.Time) {
 			return
 		}
 	}
-	if (heavy || len(f.stocked) > 0) && c.batcher.backlog != nil {
+	if (heavy || f.behind > 0) && c.batcher.backlog != nil {
 		c.batcher = c.batcher.backlog
 	}
 }
@@ -122,6 +123,9 @@ func (c *call) await(awaited bool) {
 	}
 	c.batcher.unanswered += step
 	c.flow.unanswered += step
+	if c.batcher.stock != nil {
+		c.flow.behind += step
+	}
 }
 
 // evict takes the calls of a treasury that is over its share out of a shared batch, and reports whether there
