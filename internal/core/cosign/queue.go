@@ -169,16 +169,35 @@ func (c *Cosigner) ahead(q *ownerQueue) int {
 	return min(c.inWindow, (q.inWindow+mostJob)*len(c.queues)+c.atWork)
 }
 
-// nextToSign returns the first queue with something to sign, and moves it to the back. The common queue stands for many owners,
-// so it gets most turns, however many floods there are. The backlogs' queue gets most of the rest.
-func (s *schedule) nextToSign() *ownerQueue {
-	for _, q := range []*ownerQueue{s.fresh.common, s.fresh.backlogs} {
-		if q.waitsToSign() {
-			q.turns++
-			if q.turns%(sharedTurns+1) != 0 {
-				return q
-			}
+// takesTurn counts a turn at signing, and reports whether a shared queue has it.
+func (q *ownerQueue) takesTurn() bool {
+	if !q.waitsToSign() {
+		return false
+	}
+	q.turns++
+	return q.turns%(sharedTurns+1) != 0
+}
+
+// oldestBehind returns the backlogs' queue, or that of an owner who is behind if it has older work. Dozens of those would
+// otherwise share a few turns. Their batches would time out, and then be shared and submitted again by several signers.
+func (s *schedule) oldestBehind() *ownerQueue {
+	oldest := s.fresh.backlogs
+	for _, q := range s.queues {
+		if q.behind && q.waitsToSign() && q.toSign[0].number < oldest.toSign[0].number {
+			oldest = q
 		}
+	}
+	return oldest
+}
+
+// nextToSign returns the first queue with something to sign, and moves it to the back. The common queue stands for many owners,
+// so it gets most turns, however many floods there are. While there is a backlog of many owners, most of the rest go to its oldest work.
+func (s *schedule) nextToSign() *ownerQueue {
+	if s.fresh.common.takesTurn() {
+		return s.fresh.common
+	}
+	if s.fresh.backlogs.takesTurn() {
+		return s.oldestBehind()
 	}
 	i := slices.IndexFunc(s.queues, func(q *ownerQueue) bool { return len(q.toSign) > 0 })
 	if i < 0 {

@@ -128,3 +128,39 @@ func TestAFloodIsNoBacklogOfManyTreasuries(t *testing.T) {
 		}
 	}
 }
+
+// With a few turns for all of them, the busy treasuries' batches timed out behind the backlogs' queue.
+func TestABacklogIsSignedOldestFirstWhateverItsQueues(t *testing.T) {
+	const quiet, busy, each, all = 2 * fewQueues, 10, 3 * batchSize, 60 * batchSize
+	g := newGroup(0)
+	g.owners = map[uint64]string{}
+	for n := range uint64(all) {
+		switch {
+		case n < quiet:
+			g.owners[n] = request.Qualify(uint32(n), "quiet")
+		case n < busy*each:
+			g.owners[n] = request.Qualify(uint32(100+n/each), "bulk")
+		default:
+			g.owners[n] = request.Qualify(uint32(n), "bulk")
+		}
+	}
+	c := g.signers[0]
+	c.SetEager(true)
+	c.Behind = func(owner string) bool { return strings.HasSuffix(owner, "bulk") }
+	c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
+		for n := range uint64(all) {
+			yield(n, &bitcoin.Template{Inputs: make([]bitcoin.Coin, 1)})
+		}
+	})
+	c.Advance(g.now, all, time.Millisecond)
+	younger := 0
+	for q := c.nextToSign(); q != nil; q = c.nextToSign() {
+		for _, item := range q.takeJob(mostJob).Items {
+			if item.Number >= busy*each {
+				younger++
+			} else if younger > busy*each/4 {
+				t.Fatalf("template %d is signed after %d younger ones", item.Number, younger)
+			}
+		}
+	}
+}
