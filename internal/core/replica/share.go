@@ -176,17 +176,30 @@ func (a *admission) floodAllowance() int {
 }
 
 // bulkLimit keeps the cores busy with a backlog. More would only wait for signatures, and so would all that its treasuries ask next.
+// Across regions a few passages take a whole span anyway, and a limit that must first grow leaves the cores idle for seconds.
 func (a *admission) bulkLimit() int {
 	s := standing{cores: a.cfg.cores()}
-	return min(a.unsubmittedLimit(int(a.cfg.Limits.Unsubmitted)*s.cores, 0), bulkPassages*a.limitBesideOthers(s))
+	limit := a.unsubmittedLimit(int(a.cfg.Limits.Unsubmitted)*s.cores, 0)
+	if a.order.Far() {
+		return limit
+	}
+	return min(limit, bulkPassages*a.limitBesideOthers(s))
 }
 
 // unsubmittedLimit bounds by time what a slow group would take too long to pay at the limit by count.
 // It leaves room for the backlog at which a policy begins to share.
 func (a *admission) unsubmittedLimit(byCount, shareBacklog int) int {
 	speed, _ := a.cosigner.Speed()
-	first := min(speed/2, firstUnsubmitted*a.cfg.cores())
-	return min(byCount, max(a.intake.throughput.inSpan(), first, leastUnsubmitted, 2*shareBacklog))
+	return min(byCount, max(a.intake.throughput.inSpan(), firstLimit(speed, a.cfg.cores(), a.order.Far()), 2*shareBacklog))
+}
+
+// firstLimit is that limit while little has been paid lately. Across regions a signer that has just started needs
+// half a second to learn its speed, so it guesses higher.
+func firstLimit(speed, cores int, far bool) int {
+	if speed == 0 && far {
+		return 3 * leastUnsubmitted
+	}
+	return max(min(speed/2, firstUnsubmitted*cores), leastUnsubmitted)
 }
 
 // parkedLimit is the same while the ledger is out of reach. Nothing is paid then, so it goes by the speed of signing alone.

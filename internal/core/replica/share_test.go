@@ -66,3 +66,11 @@ func TestManySingleCallsHurryTheRoundsForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstLimitAllowsForDistance(t *testing.T) {
+	for speed, want := range map[int][2]int{0: {2000, 6000}, 1000: {2000, 2000}, 10_000: {5000, 5000}, 50_000: {8000, 8000}} {
+		if near, far := firstLimit(speed, 1, false), firstLimit(speed, 1, true); want != [2]int{near, far} {
+			t.Errorf("at %d signatures a second it is %d, and %d across regions", speed, near, far)
+		}
+	}
+}
