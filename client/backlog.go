@@ -22,23 +22,16 @@ const (
 	// A call that has waited so long was made in an outage, and is part of its backlog however quiet its treasury is. One
 	// that is made as the group returns can wait for half of that.
 	staleAfter = 3 * time.Second
+	// A treasury with no more calls in the backlog is a quiet one.
+	fewCalls = 8
 )
 
 // stock is the calls of the backlog's batcher that have yet to join its queue. The book's lock guards it.
 type stock struct {
-	flows []*flow // with stocked calls, in the order in which they fell behind
-	calls int
-	taken [turnKinds]int // calls, since it was last empty
+	flows  []*flow // with stocked calls, in the order in which they fell behind
+	calls  int
+	credit int // how many more calls the others have had taken than the quiet ones
 }
-
-// The kinds of turn: the shortest treasuries, so that quiet ones wait least; the newest, so that one that fell behind for a
-// moment doesn't wait for a whole outage's calls; and the oldest, so that none starves.
-const (
-	newestTurn = iota
-	oldestTurn
-	shortestTurn
-	turnKinds
-)
 
 func (s *stock) add(c *call) {
 	if len(c.flow.stocked) == 0 {
@@ -48,38 +41,32 @@ func (s *stock) add(c *call) {
 	s.calls++
 }
 
-// refill adds whole treasuries to a queue that lacks a batch of some size, until it has a full one. The turn goes to the
-// kind that has had the fewest calls, since one busy treasury can fill hundreds of batches.
+// refill adds whole treasuries to a queue that lacks a batch of some size, until it has a full one. They go in the order in which
+// they fell behind, which makes the longest wait the least. But quiet ones go ahead, with up to half of the calls.
 func (s *stock) refill(queue []*call, size int) []*call {
 	if len(queue) >= size {
 		return queue
 	}
-	turn := slices.Index(s.taken[:], slices.Min(s.taken[:]))
-	take := func(f *flow) {
-		s.calls -= len(f.stocked)
-		s.taken[turn] += len(f.stocked)
+	take := func(f *flow) (calls int) {
+		calls = len(f.stocked)
+		s.calls -= calls
 		queue, f.stocked = append(queue, f.stocked...), nil
+		return calls
 	}
-	if turn == shortestTurn {
-		longest := s.longestAmongShortest(maxBatch - len(queue))
+	if s.credit >= 0 {
 		s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
-			if len(queue) < maxBatch && len(f.stocked) <= longest {
-				take(f)
+			if len(queue) < maxBatch && len(f.stocked) <= fewCalls {
+				s.credit -= take(f)
 			}
 			return f.stocked == nil
 		})
-	}
-	for len(queue) < maxBatch && len(s.flows) > 0 {
-		if last := len(s.flows) - 1; turn == newestTurn {
-			take(s.flows[last])
-			s.flows[last], s.flows = nil, s.flows[:last]
-		} else {
-			take(s.flows[0])
-			s.flows[0], s.flows = nil, s.flows[1:]
+		if len(queue) < maxBatch { // no quiet one waits, and they can't save up
+			s.credit = min(s.credit, 0)
 		}
 	}
-	if len(s.flows) == 0 {
-		s.taken = [turnKinds]int{}
+	for len(queue) < maxBatch && len(s.flows) > 0 {
+		s.credit += take(s.flows[0])
+		s.flows[0], s.flows = nil, s.flows[1:]
 	}
 	gather(queue)
 	return queue
@@ -95,18 +82,6 @@ func gather(queue []*call) {
 	slices.SortFunc(queue, func(a, b *call) int {
 		return cmp.Or(cmp.Compare(places[a.flow], places[b.flow]), cmp.Compare(a.serial, b.serial))
 	})
-}
-
-// longestAmongShortest returns the least length for which the treasuries that are no longer have so many calls.
-func (s *stock) longestAmongShortest(calls int) (length int) {
-	var byLength [maxBatch + 1]int
-	for _, f := range s.flows {
-		byLength[min(len(f.stocked), maxBatch)] += len(f.stocked)
-	}
-	for ; calls > 0 && length < maxBatch; calls -= byLength[length] {
-		length++
-	}
-	return length
 }
 
 // queued returns how many calls wait for a batch.

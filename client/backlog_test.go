@@ -229,7 +229,7 @@ func TestACallThatFallsBehindLateGoesBeforeItsTreasurysQueuedOnes(t *testing.T) 
 	s.add(other)
 	queue := s.refill(nil, maxBatch)
 	s.add(early)
-	if queue = s.refill(queue, maxBatch); !slices.Equal(queue, []*call{other, early, late}) || s.calls != 0 {
+	if queue = s.refill(queue, maxBatch); !slices.Equal(queue, []*call{early, late, other}) || s.calls != 0 {
 		t.Errorf("the early call is at %d, and the late one at %d", slices.Index(queue, early), slices.Index(queue, late))
 	}
 }
@@ -261,7 +261,7 @@ func TestTreasuriesThatFindNoLaneJoinTheBacklog(t *testing.T) {
 	}
 }
 
-func TestQuietTreasuriesGetAThirdOfABacklogBesideBusyOnes(t *testing.T) {
+func TestQuietTreasuriesGetHalfOfABacklogBesideBusyOnes(t *testing.T) {
 	const busy, each, quiet = 6, 20 * maxBatch, 20 * maxBatch
 	s, quietOnes := new(stock), map[*flow]bool{}
 	addBusy := func() {
@@ -286,7 +286,37 @@ func TestQuietTreasuriesGetAThirdOfABacklogBesideBusyOnes(t *testing.T) {
 			delete(quietOnes, c.flow)
 		}
 	}
-	if sent > 3*quiet {
+	if sent > 2*quiet+each {
 		t.Errorf("%d calls left before the last of %d quiet treasuries'", sent, quiet)
+	}
+}
+
+// When the newest and the shortest had two turns in three, the oldest calls waited three times as long as the backlog was.
+func TestInALastingBacklogNoTreasuryIsOvertakenAgainAndAgain(t *testing.T) {
+	const treasuries, each = 100, 100
+	s, sent, since := new(stock), 0, map[*flow]int{}
+	add := func(f *flow, calls int) {
+		since[f] = sent
+		for range calls {
+			s.add(&call{flow: f})
+		}
+	}
+	for i := range treasuries {
+		add(new(flow), each/2+i)
+	}
+	for sent < 10*treasuries*each {
+		taken := map[*flow]int{}
+		for _, c := range s.refill(nil, maxBatch) {
+			if sent-since[c.flow] > treasuries*each {
+				t.Fatalf("a call has waited for %d others", sent-since[c.flow])
+			}
+			taken[c.flow]++
+		}
+		for _, calls := range taken {
+			sent += calls
+		}
+		for f, calls := range taken {
+			add(f, calls)
+		}
 	}
 }
