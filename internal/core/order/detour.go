@@ -9,7 +9,7 @@ import (
 //   - for an author whose next block is overdue;
 //   - for every author while any signer is cut off, since a network that has lost one packet will lose more.
 //
-// A detour says nothing of the link. Only a copy that wins by it does: see [relays.callsForLease].
+// A detour says nothing of the link. Only a copy that wins by it does: see [win].
 const (
 	detourRounds = 16
 	renewAhead   = 3 // rounds before a detour's end, so that it has no gap

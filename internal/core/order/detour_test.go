@@ -56,3 +56,23 @@ func TestAStallDoesNotLengthenALinksFigure(t *testing.T) {
 		}
 	}
 }
+
+// Signer 2 is late, so its peers take detours. Signer 0 then reads its neighbour's copy a moment before the author's own.
+func TestACopyThatWinsByAMomentShowsNoCut(t *testing.T) {
+	var w *world
+	usual := sites("VVWWIIT", continents)
+	w = newWorld(7, 5, 0, func(from, to int) time.Duration {
+		delay := usual(from, to)
+		if at := w.now.Sub(start); from == 2 && at >= 3*time.Second && at < 3100*ms {
+			delay += 50 * ms
+		}
+		if from == 2 && to == 0 {
+			delay += 5 * ms
+		}
+		return delay
+	})
+	w.run(3500 * ms)
+	if n := w.nodes[0]; slices.Max(n.relays.routes[2].taken) == 0 || n.CutOff() != 0 {
+		t.Errorf("leases until %v; cut off: %07b", n.relays.routes[2].taken, n.CutOff())
+	}
+}

@@ -47,9 +47,18 @@ type route struct {
 	direct uint64    // the highest round that came from the author itself
 	latest *Block    // in which block
 	heard  time.Time // and when
-	until  uint64    // up to which round the link counts as cut
-	taken  []uint64  // by peer: up to which round it passes them on to this signer
-	given  []grant   // by peer
+	win    win
+	until  uint64   // up to which round the link counts as cut
+	taken  []uint64 // by peer: up to which round it passes them on to this signer
+	given  []grant  // by peer
+}
+
+// win is a copy that came through a peer, before the author's own. Among distant signers, a way through a neighbour is
+// hardly longer, and a busy signer reads its links in any order. So there it counts only if the author's copy stays away.
+type win struct {
+	round    uint64
+	via      int
+	countsAt time.Time
 }
 
 // grant is a lease that this signer has given.
@@ -94,14 +103,40 @@ func (rs *relays) noteRoute(now time.Time, sender int, b *Block) {
 	case sender == b.Author:
 		rs.passOn(now, r, b)
 	case rs.callsForLease(now, sender, b):
-		r.until = rs.top + leaseRounds
-		rs.take(sender, b.Author, r.until)
-		for peer := range Everyone(rs.group.size()).Without(rs.self).All() {
-			rs.leases = append(rs.leases, Lease{Peer: peer, Author: rs.self})
+		r.win = win{round: b.Round, via: sender, countsAt: now}
+		if gap := rs.longestGap(); gap > 0 {
+			r.win.countsAt = now.Add(gap/4 + rs.pacer.backlog)
 		}
-		rs.noteCut(b.Author)
-		rs.noteCut(rs.self)
+		rs.judge(now, b.Author)
 	}
+}
+
+// judge takes a lease for an author, and tells every peer, once a win counts. It returns when to call again.
+func (rs *relays) judge(now time.Time, author int) (again time.Time) {
+	r := &rs.routes[author]
+	if r.win.round <= r.direct {
+		return again
+	}
+	if now.Before(r.win.countsAt) {
+		return r.win.countsAt
+	}
+	r.until = rs.top + leaseRounds
+	rs.take(r.win.via, author, r.until)
+	r.win = win{}
+	for peer := range Everyone(rs.group.size()).Without(rs.self).All() {
+		rs.leases = append(rs.leases, Lease{Peer: peer, Author: rs.self})
+	}
+	rs.noteCut(author)
+	rs.noteCut(rs.self)
+	return again
+}
+
+// advance takes the leases that are due, and returns when to call again.
+func (rs *relays) advance(now time.Time) (again time.Time) {
+	for author := range rs.routes {
+		again = Earliest(again, rs.judge(now, author))
+	}
+	return Earliest(again, rs.takeDetours(now))
 }
 
 // callsForLease reports whether b, which came from another than its author, shows that a lease
@@ -113,7 +148,7 @@ func (rs *relays) callsForLease(now time.Time, sender int, b *Block) bool {
 		return false
 	case now.Sub(r.heard) < max(silence, rs.longestGap()):
 		return false
-	case r.until == rs.top+leaseRounds: // one lease a round, whatever liars deliver
+	case r.win.round > r.direct, r.until == rs.top+leaseRounds: // one lease a round, whatever liars deliver
 		return false
 	case rs.top < r.taken[sender]:
 		return rs.top+leaseRounds/2 >= r.until
