@@ -33,7 +33,8 @@ func isPeersFault(err error) bool {
 // Copier fetches a certified state. One peer, the source, offers the state and gives its manifest. The
 // segments come from every peer that holds the same state, so that none of them bears all the work. If the
 // source fails, another of those takes over. When they may all be liars, it begins again with another state, and keeps the
-// segments that it has. That is dear: a busy group changes many of them in seconds. See journal/even-upkeep.md.
+// segments that it has. That is dear, since a busy group changes many of them in seconds, and busy peers are often late. So
+// a state that an honest peer has held is given up only once it lags. See journal/even-upkeep.md.
 //
 // Invariant: a segment is stored only while copy is set, and only if that copy has listed it as missing.
 type Copier struct {
@@ -48,7 +49,7 @@ type Copier struct {
 	chooser int           // the peer that offered the state
 	source  int           // the same, or once that has failed another holder
 	beganAt time.Time     // when the offer came
-	tookAt  time.Time     // when the source took over
+	tookAt  time.Time     // when the source took over, or the copy last flowed
 	relays  int           // how often that has happened since the manifest last sufficed
 	stint   time.Duration // how long a slow one is kept; it doubles, since all may be slow
 
@@ -57,6 +58,7 @@ type Copier struct {
 	copy    *checkpoint.Copy // the listing's, unless that waits for a part of the manifest
 	whole   bool
 	holders order.Set // the peers that say they keep that state for this signer
+	vouched bool      // they have included an honest one
 	past    order.Set // those that no longer have it
 
 	received uint64
@@ -150,7 +152,7 @@ func (c *Copier) stop() {
 	}
 	c.need(nil)
 	c.busy, c.proof, c.listing, c.copy, c.whole = false, nil, listing{}, nil, false
-	c.holders, c.past, c.received, c.relays = 0, 0, 0, 0
+	c.holders, c.past, c.received, c.relays, c.vouched = 0, 0, 0, 0, false
 }
 
 // step takes the replies that have come, and asks the next questions. It stores one peer's segments at
@@ -176,7 +178,10 @@ func (c *Copier) step(now time.Time, next uint64) error {
 			return err
 		}
 	}
-	if c.proof != nil && c.lags(now) && c.othersOffer(next) {
+	if c.Flowing() {
+		c.tookAt = now
+	}
+	if c.proof != nil && c.lags(now) && (c.holders == 0 || c.othersOffer(next)) {
 		c.peers[c.source].failed(now, failureRest)
 		if c.honestlyHeld() {
 			c.replaceSource(now)
@@ -204,19 +209,27 @@ func (c *Copier) judge(now time.Time, peer int, err error) error {
 	return nil
 }
 
-// replaceSource turns to the next holder, or else gives up the state.
+// replaceSource turns to the next holder. With none left, one that was only late may yet come back.
 func (c *Copier) replaceSource(now time.Time) {
 	if c.copy == nil {
 		c.relays++ // the honest holders' frozen states may all be damaged
 	}
-	if c.holders == 0 || c.copy == nil && (!c.honestlyHeld() || c.relays > len(c.peers)) {
+	switch {
+	case c.relays > len(c.peers), !c.vouched && (c.holders == 0 || c.copy == nil):
 		c.stop()
-		return
+	case c.holders != 0:
+		c.takeOver(now, c.holders.After(c.source))
 	}
+}
+
+func (c *Copier) takeOver(now time.Time, peer int) {
 	if p := &c.peers[c.source]; p.query.Subject != Segments {
 		p.query = Query{}
 	}
-	c.source, c.tookAt, c.listing.start = c.holders.After(c.source), now, nil // the next must not answer for that one's bytes
+	c.source, c.listing.start = peer, nil // it must not answer for another's bytes
+	if c.honestlyHeld() {
+		c.tookAt = now // not otherwise, or liars could take turns for ever
+	}
 }
 
 func (c *Copier) honestlyHeld() bool { return c.holders.Len() >= c.Verifier.WeakQuorum }
@@ -260,7 +273,11 @@ func (c *Copier) take(now time.Time, peer int, next uint64) error {
 	case c.proof == nil:
 		return c.takeOffer(now, proof, next)
 	case proof.State == c.proof.State:
+		if c.holders == 0 {
+			c.takeOver(now, peer)
+		}
 		c.holders = c.holders.With(peer)
+		c.vouched = c.vouched || c.honestlyHeld()
 	case proof.Epoch < c.proof.Epoch:
 		p.failed(now, turnRest)
 	default:

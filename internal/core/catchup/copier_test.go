@@ -56,13 +56,13 @@ func TestOtherHoldersGiveTheManifestInPlaceOfASourceThatFails(t *testing.T) {
 		holders int
 		asked   []int
 	}{
-		"the others may be liars":     {3, []int{0}},
+		"the others may be liars":     {2, []int{0}},
 		"all fail, and offer it anew": {7, []int{0, 1, 2, 3, 4, 5, 6, 0}},
 	} {
 		now, copier := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), newIdleCopier()
 		proof := &StateProof{Epoch: 50, Step: Step{State: checkpoint.Summary{ManifestSize: 1 << 20}}}
 		copier.busy, copier.holders, copier.proof, copier.listing.summary = true, order.Everyone(c.holders), proof, proof.State
-		copier.tookAt, copier.chunkAt = now, now
+		copier.tookAt, copier.chunkAt, copier.vouched = now, now, copier.honestlyHeld()
 		var asked []int
 		for ; copier.proof != nil && len(asked) < 100; now = now.Add(failureRest) {
 			_, asks, err := copier.Advance(now, 1, false)
@@ -78,6 +78,42 @@ func TestOtherHoldersGiveTheManifestInPlaceOfASourceThatFails(t *testing.T) {
 		}
 		if !slices.Equal(asked, c.asked) {
 			t.Errorf("%s: it gave the state up after asking %v", name, asked)
+		}
+	}
+}
+
+func TestAStateThatHonestPeersHeldOutlastsTheirLateness(t *testing.T) {
+	const peers, manifest = 5, 1 << 20
+	began := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	patience := slowChunk + firstSpeed.timeFor(manifest)
+	for name, c := range map[string]struct {
+		silence time.Duration
+		kept    bool
+	}{"they are late": {patience / 2, true}, "they are gone": {2 * patience, false}} {
+		copier := newIdleCopier()
+		proof := &StateProof{Epoch: 50, Step: Step{State: checkpoint.Summary{ManifestSize: manifest}}}
+		copier.busy, copier.holders, copier.proof, copier.tookAt, copier.chunkAt = true, order.Everyone(1), proof, began, began
+		copier.copy, copier.needed = new(checkpoint.Copy), map[string]checkpoint.Segment{}
+		for n := range 100 {
+			s := checkpoint.Segment{ID: string(rune(n)), Size: minAsk}
+			copier.needed[s.ID], copier.queue = s, append(copier.queue, s)
+		}
+		least := peers
+		for now := began; now.Sub(began) < c.silence+2*blindPatience && copier.proof != nil; now = now.Add(50 * time.Millisecond) {
+			for peer := 0; peer < peers && (c.kept || now == began); peer++ {
+				copier.Offer(peer, 100)
+			}
+			_, asks, err := copier.Advance(now, 1, false)
+			check(err)
+			for _, ask := range asks { // no segment ever comes
+				if ask.Query.Subject == Offer && (now == began || now.Sub(began) >= c.silence) {
+					copier.Receive(now, ask.Peer, Reply{ask.Query.ID, proof.Append(nil)})
+				}
+			}
+			least = min(least, copier.holders.Len())
+		}
+		if kept := copier.proof != nil; kept != c.kept || least > 0 {
+			t.Errorf("%s: kept is %v, and there were never under %d holders", name, kept, least)
 		}
 	}
 }

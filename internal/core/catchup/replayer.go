@@ -22,7 +22,7 @@ type Replayer struct {
 	striding bool           // the last query that closed brought a whole chunk of many epochs
 	afresh   bool           // a copy was installed, and the peers get as long as after a whole chunk
 	copied   uint64         // the epoch of that copy
-	denied   bool           // since then, a peer has failed to give what it offered
+	denied   bool           // since then, a peer has refused what it offered
 }
 
 // NewReplayer returns a Replayer whose query ids count up from seed.
@@ -58,6 +58,7 @@ func (r *Replayer) Advance(now time.Time, head receipt.Head, wanted bool) (Histo
 // moved on since it asked, and liars can see to it that it always has.
 func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 	p := &r.peers[peer]
+	answered := p.reply != nil
 	q, body, closed := p.collect(now)
 	if !closed {
 		return History{}
@@ -76,7 +77,8 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 		p.served(h.size)
 		r.thriving, r.denied, r.striding = now, false, len(h.Records) >= strideEpochs
 	}
-	r.denied = r.denied || !ok && r.from[peer].Height >= r.copied // a query from before the copy was for other epochs
+	// A peer that is only late is busy, and a copy would add to that. A query from before the last copy was for other epochs.
+	r.denied = r.denied || answered && !ok && r.from[peer].Height >= r.copied
 	return h
 }
 

@@ -60,11 +60,15 @@ func TestOnlyARefusalOfTheEpochsAfterACopyStarvesAReplay(t *testing.T) {
 	r.Offer(1, 1000)
 	_, asks := r.Advance(now, receipt.Head{Height: 10}, true)
 	r.Copied()
-	for _, want := range []bool{false, true} {
-		r.Receive(now, asks[0].Peer, Reply{ID: asks[0].Query.ID})
+	for _, step := range []string{"an earlier refusal", "silence", "a refusal"} {
+		if step == "silence" {
+			now = now.Add(maxPatience)
+		} else {
+			r.Receive(now, asks[0].Peer, Reply{ID: asks[0].Query.ID})
+		}
 		_, asks = r.Advance(now, receipt.Head{Height: 900}, true)
-		if got := r.Starved(now.Add(hedgeAfter)); got != want {
-			t.Errorf("starved is %v, not %v", got, want)
+		if got := r.Starved(now.Add(hedgeAfter)); got != (step == "a refusal") {
+			t.Errorf("after %s, starved is %v", step, got)
 		}
 	}
 }

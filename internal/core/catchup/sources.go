@@ -159,10 +159,10 @@ func (p *source) collect(now time.Time) (q Query, body []byte, closed bool) {
 	return q, body, true
 }
 
-// wait returns how long the open query may take. An offer is small, and is how a copy finds out that a
-// peer has died since it last spoke.
+// wait returns how long the open query may take. The first offer is small, and is how a copy finds out that a
+// peer has died since it last spoke. Nothing waits for the later ones.
 func (p *source) wait() time.Duration {
-	if p.query.Subject == Offer {
+	if p.query.Subject == Offer && p.query.Epoch == 0 {
 		return p.patience / 4
 	}
 	return min(max(p.patience, 4*p.speed.timeFor(p.owed)), maxPatience)
