@@ -82,11 +82,11 @@ func (p *Process) Stop() error {
 	if !r.alive() {
 		return nil
 	}
-	if err := p.stop(); err != nil {
+	r.killed.Store(true)
+	if err := p.stop(); err != nil || r.cmd.ProcessState.Success() {
 		return err
 	}
-	r.killed.Store(r.cmd.ProcessState.Success())
-	return p.Err()
+	return p.ended(r)
 }
 
 // Pause freezes the process with SIGSTOP.
@@ -166,6 +166,10 @@ func (p *Process) Err() error {
 	if r == nil || r.alive() || r.killed.Load() {
 		return nil
 	}
+	return p.ended(r)
+}
+
+func (p *Process) ended(r *run) error {
 	return fmt.Errorf("%s ended (%v); the last line of %s is: %s", p.name, r.cmd.ProcessState, p.logFile, lastLine(p.logFile))
 }
 

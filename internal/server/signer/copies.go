@@ -15,7 +15,7 @@ const keptCopies = 32 // about four rounds' blocks
 // ways, and checking its batches' signatures again would cost far more than carrying it.
 type copies struct {
 	mu     sync.Mutex
-	parser *replica.Parser // that checked them
+	parser *replica.Parser                       // that checked them
 	blocks [keptCopies]weak.Pointer[order.Block] // so that they take no memory of their own
 	next   int
 }
