@@ -67,6 +67,7 @@ type grant struct {
 }
 
 // Lease asks a peer to pass on an author's blocks. One for no rounds says that its sender is cut off, and goes to every peer.
+// Releases up to 0.7.0 take any lease to say that, which only costs them some work.
 type Lease struct {
 	Peer   int // to whom it goes, or from whom it came
 	Author int
@@ -145,6 +146,8 @@ func (rs *relays) callsForLease(now time.Time, sender int, b *Block) bool {
 	r := &rs.routes[b.Author]
 	switch {
 	case b.Author == rs.self, rs.blocks[b.Ref] != nil, b.Round <= r.direct, b.Round+staleRounds < rs.top:
+		return false
+	case rs.pacer.last+staleRounds < rs.top: // a signer that is catching up gets blocks from anyone
 		return false
 	case now.Sub(r.heard) < max(silence, rs.longestGap()):
 		return false

@@ -72,3 +72,25 @@ func TestOnlySmallTwinsArePassedOn(t *testing.T) {
 		}
 	}
 }
+
+func TestASignerThatMakesNoBlocksYetTakesNoLease(t *testing.T) {
+	w := newWorld(7, 5, 0, func(from, to int) time.Duration {
+		if to == 1 {
+			return -1
+		}
+		return 10 * time.Millisecond
+	})
+	w.run(200 * time.Millisecond)
+	n, peer := w.nodes[1], w.nodes[2]
+	for _, b := range peer.Since(1, 1<<20) {
+		if b.Round == peer.top && b.Author == 0 {
+			continue
+		}
+		n.Add(w.now, 2, b)
+	}
+	n.Add(w.now, 2, &Block{Ref: at(peer.top+1, 3), Parents: []Ref{peer.peek(peer.top).holders[0].Ref}})
+	n.Add(w.now.Add(overdue), 2, peer.peek(peer.top).holders[0].Block)
+	if n.top != peer.top || n.CutOff() != 0 {
+		t.Errorf("at round %d of %d, cut off: %07b", n.top, peer.top, n.CutOff())
+	}
+}
