@@ -2,8 +2,11 @@ package order
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
+
+	"quorate/internal/base/codec"
 )
 
 // A slot is decided at once if a quorum supports its block, or if a quorum doesn't. Otherwise it waits three rounds or more
@@ -44,6 +47,7 @@ type cohorts struct {
 	sounder *sounder
 
 	records []record // by author
+	from    uint64   // the epochs before this one are in the records already, if those were recalled
 
 	last    cohort
 	lastFor basis
@@ -69,6 +73,9 @@ func newCohorts(d *dag, s *sounder) *cohorts {
 
 // noteEpoch brings the records up to date.
 func (c *cohorts) noteEpoch(e Epoch) {
+	if e.Round < c.from {
+		return
+	}
 	for _, b := range e.Blocks {
 		c.records[b.Author].ordered = max(c.records[b.Author].ordered, b.Round)
 	}
@@ -99,6 +106,28 @@ func (r *record) strike(epoch uint64) {
 	if r.strikes >= firstStrike {
 		r.backIn = epoch + probation<<r.strikes
 	}
+}
+
+func (c *cohorts) appendRecords(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, max(c.next, c.from))
+	for _, r := range c.records {
+		dst = codec.AppendInt(codec.AppendInt(binary.AppendUvarint(dst, r.ordered), r.run), r.strikes)
+		dst = binary.AppendUvarint(dst, r.backIn)
+	}
+	return dst
+}
+
+// readRecords reads what [cohorts.appendRecords] wrote, and the first epoch that those don't cover.
+func (c *cohorts) readRecords(r *codec.Reader) (records []record, from uint64) {
+	from = r.Uvarint()
+	for range c.group.size() {
+		read := record{ordered: r.Uvarint(), run: r.Int(inStepFrom), strikes: r.Int(lastStrike), backIn: r.Uvarint()}
+		if from < c.next { // a copy of a peer's state has come since, and nobody is known to have missed those epochs
+			read.ordered = c.next
+		}
+		records = append(records, read)
+	}
+	return records, from
 }
 
 // current returns the cohort of the top round. It does without those on probation, unless that makes rounds longer.

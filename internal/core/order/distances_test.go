@@ -32,3 +32,40 @@ func TestNearSignersKeepNoDistances(t *testing.T) {
 		t.Error("it keeps some")
 	}
 }
+
+// The stored records may be from before the epoch at which the replay begins, or from after it.
+func TestASignerThatRestartsKnowsWhoIsOnProbation(t *testing.T) {
+	t.Parallel()
+	w := newWorld(7, 5, 0, sites("VVWWII-", continents))
+	w.run(2 * time.Second)
+	n := w.nodes[0].Orderer
+	var epochs []Epoch
+	var stored [][]byte
+	var progress []Progress
+	for i := range 40 {
+		stored, progress = append(stored, n.Distances()), append(progress, n.Progress())
+		e := Epoch{Round: n.Next(), Slots: Everyone(6)}
+		if i%6 == 5 {
+			e.Slots = e.Slots.Without(3)
+		}
+		for author := range 6 {
+			e.Blocks = append(e.Blocks, &Block{Ref: Ref{Round: e.Round, Author: author}})
+		}
+		n.Adopt(e)
+		epochs = append(epochs, e)
+	}
+	want := n.pacer.cohorts.records
+	if want[3].backIn <= n.Next() {
+		t.Fatal("signer 3 is not on probation")
+	}
+	for _, c := range []struct{ stored, replayed int }{{38, 38}, {38, 20}, {37, 38}} {
+		again := New(w.group, 0, nil, progress[c.replayed])
+		again.RecallDistances(stored[c.stored])
+		for _, e := range epochs[c.replayed:] {
+			again.Adopt(e)
+		}
+		if got := again.pacer.cohorts.records[3]; got.backIn != want[3].backIn || got.strikes != want[3].strikes {
+			t.Errorf("%+v: the record is %+v, and was %+v", c, got, want[3])
+		}
+	}
+}
