@@ -44,6 +44,7 @@ _FEW = 4  # queued withdrawals, of a treasury that is quiet
 
 # In seconds.
 _STALE_AFTER = 3.0  # twice what a group across regions needs from its return to its first answer
+_THIN_AGAIN = 0.2
 _LEAST_GAP, _GAP_PER_RATE, _MOST_GAP = 0.001, 5e-6, 0.011  # 11 ms from 2,000 a second
 _RATE_MEMORY = 0.1
 
@@ -66,7 +67,7 @@ class Batcher:
         self._treasuries: set[int] = set()  # the first two that had a call
         self._queued: dict[Call, Lane] = {}
         self._postponed: dict[Call, list[Item]] = {}
-        self._rate = self._paced = 0.0
+        self._rate = self._paced = self._thin_at = 0.0
         self._closed: Exception | None = None
 
     def offer(self, call: Call) -> None:
@@ -155,6 +156,8 @@ class Batcher:
         a quiet treasury's, whatever else is queued, until they have waited through an outage."""
         if not self._backlog.queue:
             self._behind.clear()
+        if now < self._thin_at:
+            return
         queue = self._shared.queue
         queued = sum(len(items) for _, items in queue.values()) if len(self._treasuries) > 1 else 0
         if queued <= _MAX_ITEMS:
@@ -174,6 +177,8 @@ class Batcher:
             for call in calls[treasury]:
                 self._backlog.queue[call] = queue.pop(call)
                 self._queued[call] = self._backlog
+        if queued > _MAX_ITEMS:  # all are quiet, and looking through them takes milliseconds
+            self._thin_at = now + _THIN_AGAIN
 
     def _enqueue(self, call: Call, since: float, items: list[Item]) -> None:
         lane = self._queued[call] = self._queued.get(call) or self._lane(call)

@@ -46,6 +46,16 @@ class LanesTest(unittest.TestCase):
         self.assertEqual(list(batcher._shared.queue)[-2:], quiet)
         self.assertEqual(len(batcher._shared.queue), _MAX_ITEMS // 2)
 
+    def test_a_queue_of_quiet_treasuries_is_not_searched_at_every_dispatch(self) -> None:
+        batcher = self.batcher
+        batcher._treasuries = {0, 1}
+        for treasury in range(2 * _MAX_ITEMS):
+            call = self.call(treasury)
+            batcher._enqueue(call, 0, call.items)
+        for now, left in (2.9, 2 * _MAX_ITEMS), (3.0, 2 * _MAX_ITEMS), (3.2, _MAX_ITEMS // 2):
+            batcher._thin(now)
+            self.assertEqual(len(batcher._shared.queue), left)
+
     def test_a_lane_that_only_awaits_confirmations_is_given_to_another(self) -> None:
         batcher = self.batcher
         calls = [self.flood(treasury) for treasury in range(_MAX_LANES)]
