@@ -150,5 +150,5 @@ func (b *batch) shedLate(now time.Time) {
 
 // late reports whether a call is stale, or its treasury has fallen behind. It is the same for a treasury's calls that were sent together.
 func (c *call) late(now time.Time) bool {
-	return c.flow.behind > 0 || now.Sub(c.queuedAt) >= staleAfter
+	return c.flow.follows(c.batcher.backlog) || now.Sub(c.queuedAt) >= staleAfter
 }

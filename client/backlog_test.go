@@ -147,7 +147,7 @@ func TestACallWhoseTryFailsFollowsItsTreasuryIntoTheBacklog(t *testing.T) {
 }
 
 // Busy treasuries would otherwise return to new work with each turn that they get, and fill its queues again.
-func TestATreasuryIsBehindUntilItsBacklogIsAnswered(t *testing.T) {
+func TestATreasuryIsBehindUntilItIsAnsweredOrTheBacklogEnds(t *testing.T) {
 	b, now := newBook(DefaultMaxPending), time.Now()
 	shared := &batcher{shared: true, backlog: &batcher{shared: true, stock: new(stock)}}
 	next := func() *call {
@@ -159,6 +159,12 @@ func TestATreasuryIsBehindUntilItsBacklogIsAnswered(t *testing.T) {
 	shared.push(now, old)
 	shared.fallBehind(old)
 	shared.backlog.stock.refill(nil, maxBatch)
+	if next().batcher != shared {
+		t.Error("a call joins a backlog in which nothing waits")
+	}
+	for range maxBatch {
+		shared.backlog.push(now, &call{flow: new(flow), batcher: shared.backlog})
+	}
 	if next().batcher != shared.backlog {
 		t.Error("a call overtakes one that has left the stock")
 	}

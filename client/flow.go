@@ -91,9 +91,15 @@ func (b *book) route(c *call, now time.Time) {
 			return
 		}
 	}
-	if (heavy || f.behind > 0) && c.batcher.backlog != nil {
+	if c.batcher.backlog != nil && (heavy || f.follows(c.batcher.backlog)) {
 		c.batcher = c.batcher.backlog
 	}
+}
+
+// follows reports whether a treasury's further calls go to the backlog. They do until its calls there are answered, but only while
+// others wait there too. A busy treasury always has some unanswered, and would never leave.
+func (f *flow) follows(backlog *batcher) bool {
+	return len(f.stocked) > 0 || f.behind > 0 && backlog.queued() >= maxBatch
 }
 
 // laneOf returns a treasury's lane, or gives it one that is empty. It returns nil if all are in use.
