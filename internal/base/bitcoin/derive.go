@@ -54,7 +54,6 @@ type scriptParts struct {
 // markerSource derives the markers of a group. Its places are all in wallet 0.
 type markerSource struct {
 	chainCode [32]byte
-	serial    uint64 // tells it from the process's others, in [recent]
 
 	mu       sync.Mutex
 	branches map[uint32]*branch // a cache, by treasury
@@ -84,7 +83,7 @@ func NewDeriver(witnessScript []byte, chainCode [32]byte) (*Deriver, error) {
 }
 
 func emptyDeriver(chainCode [32]byte) *Deriver {
-	return &Deriver{markerSource: &markerSource{chainCode: chainCode, serial: markerSources.Add(1), branches: map[uint32]*branch{}}}
+	return &Deriver{markerSource: &markerSource{chainCode: chainCode, branches: map[uint32]*branch{}}}
 }
 
 // With returns a deriver that also has the group's next wallet, whose witness script has no marker.
