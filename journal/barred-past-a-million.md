@@ -15,7 +15,7 @@
 | Linear hashing | One page of about 0.8 KB, where a million had 3 KB | Chosen |
 | Hold every P2WSH payment while a run is queued | | On paper. It would close the gap below, and stall ordinary payments for it. |
 
-**Cost.** A group with no closed wallet pays nothing. A closing takes an epoch for each 2,048 addresses, so about 49,000 at the limit, and keeps 12 bytes for each. Its writes are scattered over the whole list. Those figures are counted: only a little over a million was run.
+**Cost.** A group with no closed wallet pays nothing. A closing takes an epoch for each 2,048 addresses, so about 49,000 at the limit, and keeps 12 bytes for each. Its writes are scattered over the whole list. While added addresses are being listed, each woken treasury looks through its waiting requests in every epoch, so add many only without a backlog. Those figures are counted: only a little over a million was run.
 
 **What stays.** A new address is barred once it is listed. That is in the vote's own epoch for up to 2,048, and later for more. No list has an index that no vote has added.
 
