@@ -22,6 +22,8 @@ Compiler flags had failed twice before, on idle cores. We tried again because a 
 
 ## The default: dcrd's nonces
 
+The default has [since taken the lanes too](around-the-signature.md), but for batches of under eight.
+
 dcrd's `NonceRFC6979` is what btcd signs with, and it runs on `crypto/sha256`. Its nonce goes to `secp256k1_ecdsa_sign`, which still does everything else. Nonces fell from 9.5% of a full signer to 5.1%. Nearly half of the rest is dcrd's own overhead, such as 15 allocations.
 
 The default path also gained what only vector signing had. It signs from copies that are compared afterwards, and the library alone makes a sample again.

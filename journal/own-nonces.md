@@ -1,6 +1,6 @@
 # A fault in our own derivation of nonces released signatures
 
-Listed as a risk by the [review of signing](signing-review.md#what-remains), and left for speed. No real fault is known.
+Listed as a risk by the [review of signing](signing-review.md#what-remains), and left for speed. No real fault is known. A derivation of our own has since come back with further guards, [for vector signing](cheaper-nonces.md) and then [for the default](around-the-signature.md).
 
 **How it showed.** A test spoiled one constant of the derivation after its self-test had passed, as a flipped bit would. Signatures with wrong nonces then left until the sample, one in 256, met one. They were valid, so verifying could not have helped. That test is `TestAFaultInDerivingNoncesReleasesNoSignature`, in the commit "Show that a late fault in deriving nonces releases signatures".
 
