@@ -405,7 +405,7 @@ func (s *Stream) saveJob(r *run, src Source) *Job {
 	}
 	j, last, packs := new(Job), r.lastRoot(), src.Packs()
 	j.work = func(ctx context.Context, rest func()) (err error) {
-		frozen := s.disk.State.Snapshot()
+		frozen := store.AtLeisure(s.disk.State).Snapshot()
 		saver := saver{Place: s.place, state: frozen, step: j.pace.stepper(rest), packs: packs, known: &s.packs}
 		result, err = saver.save(ctx, last, used, seed)
 		return errors.Join(err, frozen.Close())
