@@ -45,15 +45,15 @@ const (
 
 // floors are the shares that each kind always gets. At peak, compacting needs about 1.5%, and reclaiming 2.5%.
 var floors = [kinds]float64{
-	Serving: 1.0 / 6, Upkeep: 1.0 / 25, Compacting: 1.0 / 100, Reclaiming: 1.0 / 70, Saving: 1.0 / 50, Scrub: 1.0 / 500, Writing: 1.0 / 8,
+	Serving: 1.0 / 6, Upkeep: 1.0 / 25, Compacting: 1.0 / 60, Reclaiming: 1.0 / 70, Saving: 1.0 / 50, Scrub: 1.0 / 500, Writing: 1.0 / 8,
 }
 
 // doubling is the lateness that doubles a floor.
 const doubling = 1.0 / 4
 
 // yields divide some floors while new payments wait for the cores: see [Press]. Late work thus gets later, by a bounded
-// amount, and makes that up when they no longer wait. Compacting yields little, since reads pay for its delay.
-var yields = map[Kind]float64{Serving: 10.0 / 3, Compacting: 2, Reclaiming: 16}
+// amount, and makes that up when they no longer wait. Compacting doesn't yield, since reads pay for its delay.
+var yields = map[Kind]float64{Serving: 10.0 / 3, Reclaiming: 16}
 
 const (
 	// window is how often the load is measured.

@@ -15,9 +15,9 @@ func TestACycleIsLateByItsFlushesLessItsWork(t *testing.T) {
 		want             float64
 	}{
 		{true, 0, 0, 0},
-		{false, 2, 25, 0.25},
-		{false, 6, 375, 1}, // lower levels have followed, and no amount of work excuses a deep level 0
-		{true, 1, 100, 0},  // the next expects as much
+		{false, 3, 25, 0.25},
+		{false, 9, 375, 1}, // lower levels have followed, and no amount of work excuses a deep level 0
+		{true, 3, 200, 0},  // the next expects as much
 	} {
 		if step.begins {
 			c.begin(level)
@@ -26,6 +26,21 @@ func TestACycleIsLateByItsFlushesLessItsWork(t *testing.T) {
 		c.written.Add(step.written)
 		if got := c.late(); got != step.want {
 			t.Errorf("after step %d it is late by %v, not %v", i, got, step.want)
+		}
+	}
+}
+
+func TestAnIndexThatIsDearToRewriteIsFlushedAtEveryOtherVolume(t *testing.T) {
+	for rewritten, want := range map[int64]int{0: 10, 100: 10, 101: 5} {
+		c, flushes := new(cycle), 0
+		c.expected.Store(rewritten)
+		for volume := range uint64(10) {
+			if c.flushesAt(volume, 100) {
+				flushes++
+			}
+		}
+		if flushes != want {
+			t.Errorf("with cycles of %d bytes, 10 volumes of 100 bring %d flushes, not %d", rewritten, flushes, want)
 		}
 	}
 }

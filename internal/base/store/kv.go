@@ -34,6 +34,7 @@ type diskKV struct {
 	db   *pebble.DB
 	*breaker
 	reclaimer reclaimer
+	cycle     *cycle
 	syncer    chore
 	checked   func(key []byte) bool // see [Options]
 	facts     Facts                 // told of damaged batches
@@ -72,6 +73,7 @@ func openKV(dir string, o Options) (*diskKV, error) {
 	}
 	s := &diskKV{breaker: newBreaker(), checked: o.Checked, facts: o.facts, reclaimer: reclaimer{chooser: chooser{tight: o.Tight}, emptied: map[uint64]uint64{}}}
 	options := pebbleOptions(o, s.breaker, vs.sync)
+	s.cycle = options.FS.(shield).cycle
 	options.ErrorIfNotExists = true
 	options.Experimental.SpanPolicyFunc = s.endOfTable
 	// Open waits for any compaction that starts meanwhile, which takes seconds after heavy load.
@@ -136,7 +138,9 @@ func (s *diskKV) write(b *Batch, rest func()) error {
 	}
 	if err == nil && to.volume > max(from.volume, 1) {
 		s.filling.Store(b.fills)
-		_, err = s.db.AsyncFlush() // so that a start has no more than this volume to replay
+		if b.fills || s.cycle.flushesAt(to.volume, s.volumes.size) {
+			_, err = s.db.AsyncFlush() // so that a start has little to replay
+		}
 		if !b.fills {
 			s.reclaimSoon()
 		}

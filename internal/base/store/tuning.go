@@ -39,8 +39,8 @@ func NewCache(size int64, groups int) *Cache {
 	return &Cache{blocks, pebble.NewFileCache(int(min(n, 4)), files-more*int(n)), memtable, more}
 }
 
-// volumeSize returns the size at which a store ends a volume and flushes its index. A restart replays
-// about that much. All signers of a group write the same bytes, so with equal sizes they would all
+// volumeSize returns the size at which a store ends a volume: see also [cycle.flushesAt].
+// All signers of a group write the same bytes, so with equal sizes they would all
 // flush and compact in the same instant, and leave no quorum that is free to run rounds.
 func (c *Cache) volumeSize() uint64 { return uint64(4*c.memtable - rand.Int64N(c.memtable)) }
 

@@ -185,7 +185,7 @@ func (t tap) Append(key uint64, record []byte) error {
 
 func (r *run) add(log int, key uint64, record []byte) {
 	if need := len(r.queue) + len(record); need > cap(r.queue) && !r.open { // by quarters, tens of MiB would be copied five times
-		r.queue = slices.Grow(r.queue, 2*need)
+		r.queue = slices.Grow(r.queue, need)
 	}
 	r.queue, r.queued.ends[log] = appendRecord(r.queue, log, key, record), max(r.queued.ends[log], key+1)
 }
