@@ -100,13 +100,13 @@ func TestAStateThatHonestPeersHeldOutlastsTheirLateness(t *testing.T) {
 		}
 		least := peers
 		for now := began; now.Sub(began) < c.silence+2*blindPatience && copier.proof != nil; now = now.Add(50 * time.Millisecond) {
-			for peer := 0; peer < peers && (c.kept || now == began); peer++ {
+			for peer := 0; peer < peers && (c.kept || now.Equal(began)); peer++ {
 				copier.Offer(peer, 100)
 			}
 			_, asks, err := copier.Advance(now, 1, false)
 			check(err)
 			for _, ask := range asks { // no segment ever comes
-				if ask.Query.Subject == Offer && (now == began || now.Sub(began) >= c.silence) {
+				if ask.Query.Subject == Offer && (now.Equal(began) || now.Sub(began) >= c.silence) {
 					copier.Receive(now, ask.Peer, Reply{ask.Query.ID, proof.Append(nil)})
 				}
 			}
