@@ -19,4 +19,4 @@
 
 **What stays.** A new address is barred once it is listed. That is in the vote's own epoch for up to 2,048, and later for more. No list has an index that no vote has added.
 
-**Tests.** `TestAClosedWalletIsBarredPastItsFirstMillionAddresses` and `TestAddressesThatAreAddedAfterAClosingAreBarredToo`.
+**Tests.** `TestAClosedWalletIsBarredPastItsFirstMillionAddresses`, `TestAddressesThatAreAddedAfterAClosingAreBarredToo` and `TestARepealWhileAddedAddressesAreListedLeavesNoneOutOfTheNextClosing`. The simulation passed 600 seeds, most with votes to close, but none of them splits a page or adds an address after a closing.

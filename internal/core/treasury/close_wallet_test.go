@@ -171,6 +171,21 @@ func TestAddressesThatAreAddedAfterAClosingAreBarredToo(t *testing.T) {
 	}
 }
 
+func TestARepealWhileAddedAddressesAreListedLeavesNoneOutOfTheNextClosing(t *testing.T) {
+	const last = 30_000
+	c := newCloser(t, 8, 1)
+	c.vote(0)
+	wider := c.Group.Charter.Policy
+	wider.Addresses = last
+	carryOut(c.World, charter.Change{Action: charter.SetPolicy, Policy: &wider})
+	require.True(t, c.Busy())
+	c.repeal()
+	require.Empty(t, code(sendAs(c.World, requester, request.Withdrawal{ID: "open", Script: c.script(bitcoin.Place{Index: 11}), Amount: 1e6})))
+	c.settle()
+	c.close(0)
+	c.wantDenied(bitcoin.Place{Index: 12}, bitcoin.Place{Index: last / 2}, bitcoin.Place{Index: last})
+}
+
 func TestAGroupSaysThatAnAddressIsOpenOnlyIfItKnows(t *testing.T) {
 	for _, plan := range []int{7, 8} {
 		c := newCloser(t, plan, 1)
