@@ -24,6 +24,23 @@ func TestCollectorsThatAreCutOffCostNoTimeout(t *testing.T) {
 	}
 }
 
+func TestACollectorThatIsCutOffDuringItsBatchCostsNoTimeout(t *testing.T) {
+	g := newGroup(batchSize)
+	collector := NewRoster(7).pick(0, 5, order.Everyone(7))[0]
+	for peer := range order.Everyone(7).All() {
+		g.signers[collector].shunned[peer] = g.now.Add(time.Hour) // no share gets through
+	}
+	if g.run(t, 5*time.Millisecond); len(g.accepted) != 0 {
+		t.Fatal("the batch got through")
+	}
+	for _, c := range g.signers {
+		c.SetCutOff(order.Set(0).With(collector))
+	}
+	if g.run(t, 5*time.Millisecond); len(g.accepted) != batchSize || g.signers[0].Widened != 0 {
+		t.Errorf("%d accepted, after %d timeouts", len(g.accepted), g.signers[0].Widened)
+	}
+}
+
 func TestSignersWithoutAKeyCostNoTimeout(t *testing.T) {
 	g := newGroup(0)
 	g.committed = batchSize

@@ -24,16 +24,7 @@ func (c *Cosigner) whoIsGone(now time.Time, roundTime time.Duration) order.Set {
 	return c.roster.Absent()
 }
 
-// whoMayBeDeaf returns the signers that a share might not reach. Where one link has stalled, others will. So while
-// there is time to spare, no batch rests on a single collector's links.
-func (c *Cosigner) whoMayBeDeaf() order.Set {
-	if c.eager && c.cutOff != 0 {
-		return order.Everyone(c.Size)
-	}
-	return c.cutOff
-}
-
-// cover adds signers and collectors to a batch for those who are gone or may be deaf, and reports whether there were any.
+// cover adds signers and collectors to a batch for those who are gone or cut off, and reports whether there were any.
 // Nobody is taken off it.
 func (c *Cosigner) cover(s *signingBatch) bool {
 	signers, collectors := s.signers, s.collectors
@@ -57,10 +48,10 @@ func (c *Cosigner) replaceGone(s *signingBatch) {
 	}
 }
 
-// backUpCollector has all sign a batch whose collectors may be deaf. It adds the few signers that are nearest to the
+// backUpCollector has all sign a batch whose collectors are cut off. It adds the few signers that are nearest to the
 // ledger, and one that is not cut off.
 func (c *Cosigner) backUpCollector(s *signingBatch) {
-	if s.collectors&^(c.deaf|c.gone) != 0 {
+	if s.collectors&^(c.cutOff|c.gone) != 0 {
 		return
 	}
 	present := slices.DeleteFunc(slices.Clone(s.set), c.gone.Has)

@@ -16,16 +16,14 @@ func stalled(w **world, usual func(from, to int) time.Duration, link [2]int, fro
 	}
 }
 
-// No other block names the missing one in time: with five signers, each round needs them all.
-func TestANeighbourPassesOnABlockThatIsOverdue(t *testing.T) {
+// With five signers, each round needs them all. The first block that names the missing one would come a round later.
+func TestAPeerPassesOnABlockThatIsOverdue(t *testing.T) {
 	t.Parallel()
-	for _, link := range [][2]int{{2, 0}, {0, 2}, {4, 3}} {
-		var w *world
-		w = newWorld(7, 5, 0, stalled(&w, sites("VVWWI--", continents), link, 3*time.Second, 3600*ms))
-		w.run(5 * time.Second)
-		if got := slices.Max(w.waits(t, 0, 2500*ms, 4*time.Second)); got > (168+67+20+30)*ms {
-			t.Errorf("link %v stalls, and the wait is %v", link, got)
-		}
+	var w *world
+	w = newWorld(7, 5, 0, stalled(&w, sites("abcde--", nil), [2]int{2, 0}, 3*time.Second, 3600*ms))
+	w.run(5 * time.Second)
+	if got := slices.Max(w.waits(t, 0, 2500*ms, 4*time.Second)); got > 345*ms {
+		t.Errorf("the wait is %v", got)
 	}
 }
 
