@@ -147,7 +147,7 @@ func (rs *relays) callsForLease(now time.Time, sender int, b *Block) bool {
 	switch {
 	case b.Author == rs.self, rs.blocks[b.Ref] != nil, b.Round <= r.direct, b.Round+staleRounds < rs.top:
 		return false
-	case rs.pacer.last+staleRounds < rs.top: // a signer that is catching up gets blocks from anyone
+	case rs.pacer.lastAt.IsZero(), rs.pacer.last+staleRounds < rs.top: // a signer that is catching up gets blocks from anyone
 		return false
 	case now.Sub(r.heard) < max(silence, rs.longestGap()):
 		return false

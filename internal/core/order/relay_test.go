@@ -94,3 +94,20 @@ func TestASignerThatMakesNoBlocksYetTakesNoLease(t *testing.T) {
 		t.Errorf("at round %d of %d, cut off: %07b", n.top, peer.top, n.CutOff())
 	}
 }
+
+func TestASignerThatHasOnlyReplayedItsBlocksTakesNoLease(t *testing.T) {
+	w := newWorld(7, 5, 0, func(int, int) time.Duration { return 10 * time.Millisecond })
+	w.run(200 * time.Millisecond)
+	n, peer := New(w.group, 1, nil, Genesis()), w.nodes[2]
+	missing := peer.peek(peer.top).holders[0].Block
+	for _, b := range peer.Since(1, 1<<20) {
+		if b.Round <= peer.top && b != missing {
+			n.Restore(w.now, b)
+		}
+	}
+	n.Add(w.now, 2, &Block{Ref: at(peer.top+1, 3), Parents: []Ref{missing.Ref}})
+	n.Add(w.now.Add(overdue), 2, missing)
+	if n.CutOff() != 0 {
+		t.Errorf("cut off: %07b", n.CutOff())
+	}
+}
