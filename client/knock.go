@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// knock returns a signer that had no quorum when it was last heard, for a batch of new work that finds no other. Waiting for
-// a probe to be ordered would double the wait of the first calls after an outage. Each signer gets a few such batches a second.
+// knock returns a signer that had no quorum when it was last heard, or that holds a probe, for a batch of new work that finds
+// no other. Waiting for a probe to be ordered would double the wait of the first calls after an outage, and after a restart
+// the probe also waits for the ledger's feed. Each signer gets a few such batches a second.
 // None does unless so many are down that the group may have stopped, since one that lies or is cut off would only hold them.
 func (r *router) knock(k *kind) (signer int, ok bool) {
 	if !k.knocks {
@@ -22,7 +23,8 @@ func (r *router) knock(k *kind) (signer int, ok bool) {
 		}
 		down++
 		room.withheld = 0 // a signer that returns puts the outage's batches aside, so those take no room from new ones
-		suits := !s.stalled.IsZero() && now.After(s.shunUntil) && room.open(now)
+		waits := !s.stalled.IsZero() || !s.probing.IsZero()
+		suits := waits && now.After(s.shunUntil) && room.open(now)
 		if suits && (!ok || s.way() < r.signers[signer].way()) {
 			signer, ok = i, true
 		}
