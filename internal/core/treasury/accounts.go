@@ -81,8 +81,8 @@ func accountKey(n uint32) paged.Key { return paged.Key{Space: spaceAccounts, Pag
 // first returns the charter's own treasury, for reading. It is always in memory.
 func (t *Treasury) first() *account { return t.accounts.slots[0].box.Peek() }
 
-// peek returns an account for a read between epochs. An epoch must use [Treasury.wake]: its changes are marked
-// unsaved only at its end, so a trim before that would drop them.
+// peek returns an account for a read between epochs. An epoch must use [Treasury.wake] or [Treasury.tell]: its changes
+// are marked unsaved only at its end, so a trim before that would drop them.
 func (t *Treasury) peek(n uint32) *account {
 	invariant.Assert(!t.applying, "no epoch or trial trims the cache of accounts")
 	t.trimAccounts()
@@ -118,7 +118,7 @@ func (t *Treasury) loadAccount(n uint32) *paged.Box[account] {
 	return box
 }
 
-// activeEpochs is for how many an account counts as active. A request wakes its account three times, fewer epochs apart.
+// activeEpochs is for how many an account counts as active. A request changes its account three times, fewer epochs apart.
 const activeEpochs = 8
 
 // noteWoken follows an epoch.

@@ -34,7 +34,15 @@ func (a *account) accepted() uint64 { return a.recorded() - a.totals.Refused - a
 
 // strays returns the latest, up to [ShortRun], since the treasury last accepted a request.
 func (a *account) strays() (list []stray) {
-	a.records.store.ReadIfAny(a.straysKey(), func(r *codec.Reader) {
+	if a.strayless {
+		return nil
+	}
+	page := a.records.store.Find(a.straysKey())
+	if page == nil {
+		a.strayless = true
+		return nil
+	}
+	paged.Decode(a.straysKey(), page, func(r *codec.Reader) {
 		accepted := r.Uvarint()
 		list = readList(r, ShortRun, 4, func(r *codec.Reader) stray {
 			return stray{r.Uvarint(), int(r.Uvarint()), bitcoin.ReadAmount(r), slices.Clone(r.Bytes(bitcoin.MaxScript))}
@@ -61,6 +69,7 @@ func (a *account) noteTurnedAway(why *request.Error, hash uint64, requester int,
 		page = codec.AppendBytes(appendNumbers(page, s.hash, uint64(s.requester), uint64(s.amount)), s.script)
 	}
 	a.records.store.Set(a.straysKey(), page)
+	a.strayless = false
 }
 
 // TurnedAway says what has become of a treasury's latest requests that got no record.

@@ -95,3 +95,24 @@ func TestExemptRequestsThatLackOnlyVolumeAreNotCountedAsShortOfFunds(t *testing.
 	require.EqualValues(t, 12, w.Summary().HeldRequests)
 	require.EqualValues(t, 1, w.First().HeldForFunds())
 }
+
+func TestHealthLooksOnlyOnceForRequestsThatWereNeverTurnedAway(t *testing.T) {
+	disk, reads := memstore.New(), 0
+	w := treasurytest.New(disk.State, treasurytest.Coins(1, 400_000), func(c *charter.Charter) { c.Policy.RetryIfShort = true }, latestPlan)
+	w.Settle(10)
+	hasAny := func() bool { return must(w.First().TurnedAway(w.Time())).Any }
+	require.False(t, hasAny())
+	disk.Hook = func(string) error { reads++; return nil }
+	require.False(t, hasAny())
+	require.Zero(t, reads)
+
+	for !hasAny() {
+		require.Less(t, w.Epoch, uint64(20))
+		w.Withdraw("away", 500_000)
+		in := w.Next()
+		w.Foresee(w.Epoch, in)
+		require.False(t, hasAny(), "a trial leaves no trace")
+		answer := w.Run(in).Answers[0][0]
+		require.Equal(t, code(answer) == request.CodeShortOfFunds, hasAny())
+	}
+}
