@@ -51,7 +51,7 @@ func (p *Pool) Vet(oldest int, pick func() []bitcoin.Coin, unspend func(Ref)) (c
 			p.Deposit(c)
 		}
 	}
-	p.Stow(LongList)
+	p.Stow(LongList, 0)
 	return nil, setAside
 }
 

@@ -20,7 +20,7 @@ func TestCountInputsForeseesAPick(t *testing.T) {
 			for j := range 100 {
 				p.Deposit(bitcoin.Coin{Outpoint: bitcoin.Outpoint{Index: uint32(100*i + j)}, Amount: 50_000 + bitcoin.Amount(rng.IntN(20_000))})
 			}
-			p.Stow(pool.ShortList)
+			p.Stow(pool.ShortList, pool.LargeCoins)
 			need := 1 + bitcoin.Amount(rng.IntN(4_000_000))
 			inputs := p.CountInputs(need, pool.Confirmed, price, 128, nil)
 			fewer := p.CountInputs(need, pool.Confirmed, price, inputs-1, nil)

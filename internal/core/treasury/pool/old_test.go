@@ -31,7 +31,7 @@ func walkAtRandom(t *testing.T, rng *rand.Rand, number uint32) {
 			held[c] = true
 			p.Deposit(c)
 		}
-		p.Stow(ShortList)
+		p.Stow(ShortList, rng.IntN(2)*LargeCoins)
 	}
 	remove := func(coins []bitcoin.Coin) {
 		for _, c := range coins {

@@ -43,7 +43,7 @@ func comparePicks(t *testing.T, number uint32) {
 				coins = append(coins, c.Amount)
 			}
 		}
-		p.Stow(LongList)
+		p.Stow(LongList, LargeCoins)
 		slices.Sort(coins)
 		need := 1 + bitcoin.Amount(rng.Int64N(1<<(8+rng.IntN(14))))
 		fewest, rest, worth := 0, need, bitcoin.Amount(0)
@@ -94,7 +94,7 @@ func TestTraysGiveEachCoinOnce(t *testing.T) {
 			for _, c := range added {
 				p.Deposit(c)
 			}
-			p.Stow(LongList)
+			p.Stow(LongList, step/100%2*LargeCoins)
 			taken = p.Take(nil, min(need, p.Worth()), Confirmed, NoCeiling)
 		}
 		image := func() []byte { return box.Get().appendInventory(box.Get().Save(nil)) }
@@ -149,10 +149,31 @@ func TestDepositsReadNoPage(t *testing.T) {
 		paged.Decode(paged.Key{}, saved, p.Load)
 		kv.reads = 0
 		p.Deposit(bitcoin.Coin{Amount: next()})
-		p.Stow(LongList)
+		p.Stow(LongList, LargeCoins)
 		saved = p.Save(nil)
 		if err := s.Flush(new(store.Batch)); err != nil || kv.reads > 0 {
 			t.Fatalf("%d pages were read: %v", kv.reads, err)
 		}
+	}
+}
+
+func TestAPickOfALargeNewCoinReadsNoPage(t *testing.T) {
+	kv := &countedReads{KV: memstore.New().State}
+	s := paged.New(kv)
+	p := New(s, 1, 7, nil)
+	p.SetPrice(Price{Fee: 1, Cost: 1})
+	for i := range uint32(50 * LargeCoins) {
+		c := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{byte(i)}, Index: i}, Amount: 1000}
+		if i%50 == 0 {
+			c.Amount = 1_000_000
+		}
+		p.Deposit(c)
+		p.Stow(LongList, LargeCoins)
+	}
+	if err := s.Flush(new(store.Batch)); err != nil || p.trays == 0 {
+		t.Fatalf("there are %d trays: %v", p.trays, err)
+	}
+	if taken := p.Take(nil, 999_999*LargeCoins, Confirmed, NoCeiling); len(taken) != LargeCoins || kv.reads > 0 {
+		t.Errorf("taking %d coins read %d pages", len(taken), kv.reads)
 	}
 }

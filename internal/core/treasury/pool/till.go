@@ -11,7 +11,7 @@ import (
 	"quorate/internal/core/treasury/paged"
 )
 
-// A till holds a pool's newest coins, oldest first: see trays.go.
+// A till holds the coins that a pool keeps in memory, each shelf's oldest first: see trays.go.
 //
 // They take several KB, and are seldom in the processor's cache. So each has a tag of one byte, and a pick searches those.
 // A coin that is taken only loses its tag, and keeps its place until the till is next filled.

@@ -14,17 +14,21 @@ import (
 // their shelves:
 //
 //   - The newest coins are in the till, which stays in memory (changes.go). Picks prefer them.
-//   - When the till is full, its older coins go on a new page, a tray. That reads nothing.
+//   - When the till is full, its older coins go on a new page, a tray, but for the largest. That reads nothing.
 //   - A shelf names the tray with its newest coin, and each coin there names the tray with the one before.
 //   - Taking a coin from a tray rewrites it, or deletes it if that was the last.
 
 const (
-	keptCoins = 32                          // the least that stowing leaves in the till
-	trayCoins = 64                          // on a new tray
-	tillRoom  = 2 * (keptCoins + trayCoins) // the most that a till keeps once it was emptied
+	keptCoins = 32                                       // the least that stowing leaves in the till
+	trayCoins = 64                                       // on a new tray
+	tillRoom  = 2 * (keptCoins + LargeCoins + trayCoins) // the most that a till keeps once it was emptied
 	// nearShelves is how far above the closest fit a pick goes to save reading a tray: to twice the value.
 	nearShelves = 1 << stepBits
 )
+
+// LargeCoins is how many of the largest a till should keep. Deposits are smaller than withdrawals, so the large coins are
+// soon wanted again, and most of the small ones never are.
+const LargeCoins = 24
 
 // A checkpoint lists every run of 64 keys that has a page. So each pool's first trays lie beside other pools'.
 const (
@@ -56,10 +60,10 @@ func (p *Pool) trayKey(tray uint64) paged.Key {
 }
 
 // Stow puts away what has come in, once the changes pass [ShortList] or [LongList]. Call it after adding coins, before a pick or a save.
-// The more coins it finds, the fewer shelves share a tray.
-func (p *Pool) Stow(list int) {
+// The more coins it finds, the fewer shelves share a tray. So many of the largest stay in the till, besides the newest.
+func (p *Pool) Stow(list, largest int) {
 	if p.NeedsStowing(list) {
-		p.emptyTill()
+		p.emptyTill(largest)
 		p.takeInventory()
 	}
 }
@@ -67,19 +71,19 @@ func (p *Pool) Stow(list int) {
 // NeedsStowing reports whether [Pool.Stow] would do anything.
 func (p *Pool) NeedsStowing(list int) bool { return len(p.changes) > list }
 
-func (p *Pool) emptyTill() {
+func (p *Pool) emptyTill(largest int) {
 	till := p.till.closeGaps(p.store)
-	if len(till) < keptCoins+trayCoins {
+	if len(till) < keptCoins+largest+trayCoins {
 		return
 	}
-	full := (len(till) - keptCoins) / trayCoins * trayCoins
-	older, kept := till[:full], till[full:]
+	full := (len(till) - keptCoins - largest) / trayCoins * trayCoins
+	older, newest := till[:full+largest], till[full+largest:]
 	order := make([]uint64, len(older))
 	for place := range older {
 		order[place] = uint64(shelfOf(older[place].Amount))<<32 | uint64(place)
 	}
 	slices.Sort(order)
-	for places := range slices.Chunk(order, trayCoins) {
+	for places := range slices.Chunk(order[:full], trayCoins) {
 		tray := make([]stowed, 0, trayCoins)
 		p.trays++
 		for _, place := range places {
@@ -88,7 +92,11 @@ func (p *Pool) emptyTill() {
 		}
 		p.writeTray(p.trays, tray)
 	}
-	p.fillTill(append(paged.Recycle(p.store, till, tillRoom), kept...))
+	kept := make([]bitcoin.Coin, 0, LargeCoins)
+	for _, place := range order[full:] {
+		kept = append(kept, older[uint32(place)])
+	}
+	p.fillTill(append(append(paged.Recycle(p.store, till, tillRoom), kept...), newest...))
 }
 
 func (p *Pool) fillTill(coins []bitcoin.Coin) {
