@@ -124,9 +124,10 @@ func (l *batcher) thin(now time.Time) {
 	if len(loads) > maxBatch {
 		busy = loads[len(loads)*2/3]
 	}
+	long := l.longBacklog()
 	l.queue = slices.DeleteFunc(l.queue, func(c *call) bool {
 		load := c.flow.unanswered
-		behind := c.late(now) || load >= busy && time.Duration(load)*now.Sub(c.queuedAt) >= staleAfter
+		behind := c.late(now, long) || load >= busy && time.Duration(load)*now.Sub(c.queuedAt) >= staleAfter
 		if behind && c.open() {
 			l.fallBehind(c)
 		}
@@ -141,14 +142,22 @@ func (b *batch) shedLate(now time.Time) {
 	if !failed && !b.ticket.waiting {
 		return
 	}
+	var late []*call
 	for _, c := range b.calls {
-		if b.holds(c) && c.batcher.backlog != nil && c.late(now) {
-			c.batcher.fallBehind(c)
+		if b.holds(c) && c.batcher.backlog != nil && c.late(now, c.batcher.longBacklog()) {
+			late = append(late, c)
 		}
+	}
+	for _, c := range late {
+		c.batcher.fallBehind(c)
 	}
 }
 
+// longBacklog reports whether a batch's worth waits in the backlog. Ask before moving calls there, or those that were sent
+// together could be parted.
+func (l *batcher) longBacklog() bool { return l.backlog.queued() >= maxBatch }
+
 // late reports whether a call is stale, or its treasury has fallen behind. It is the same for a treasury's calls that were sent together.
-func (c *call) late(now time.Time) bool {
-	return c.flow.follows(c.batcher.backlog) || now.Sub(c.queuedAt) >= staleAfter
+func (c *call) late(now time.Time, longBacklog bool) bool {
+	return c.flow.follows(longBacklog) || now.Sub(c.queuedAt) >= staleAfter
 }

@@ -326,3 +326,22 @@ func TestInALastingBacklogNoTreasuryIsOvertakenAgainAndAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsThatWereSentTogetherStaySoWhileTheBacklogGrows(t *testing.T) {
+	l, now := &batcher{backlog: &batcher{stock: new(stock)}}, time.Now()
+	answering, stocked := &flow{behind: 1}, new(flow)
+	for range maxBatch - 1 {
+		l.backlog.push(now, &call{flow: stocked, batcher: l.backlog})
+	}
+	var b batch
+	for _, f := range []*flow{answering, stocked, answering} {
+		c := &call{flow: f, batcher: l}
+		l.push(now, c)
+		b.add(c)
+	}
+	b.failed.Store(true)
+	b.shedLate(now)
+	if first, last := b.holds(b.calls[0]), b.holds(b.calls[2]); first != last {
+		t.Errorf("the batch holds a treasury's first call: %v, and its last: %v", first, last)
+	}
+}

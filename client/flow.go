@@ -91,15 +91,15 @@ func (b *book) route(c *call, now time.Time) {
 			return
 		}
 	}
-	if c.batcher.backlog != nil && (heavy || f.follows(c.batcher.backlog)) {
+	if c.batcher.backlog != nil && (heavy || f.follows(c.batcher.longBacklog())) {
 		c.batcher = c.batcher.backlog
 	}
 }
 
 // follows reports whether a treasury's further calls go to the backlog. They do until its calls there are answered, but only while
 // others wait there too. A busy treasury always has some unanswered, and would never leave.
-func (f *flow) follows(backlog *batcher) bool {
-	return len(f.stocked) > 0 || f.behind > 0 && backlog.queued() >= maxBatch
+func (f *flow) follows(longBacklog bool) bool {
+	return len(f.stocked) > 0 || f.behind > 0 && longBacklog
 }
 
 // laneOf returns a treasury's lane, or gives it one that is empty. It returns nil if all are in use.
