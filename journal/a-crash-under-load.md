@@ -34,7 +34,7 @@ signers are ready, when they pay what was in flight. The separate machines were 
 
 ## Where the time goes
 
-Typical figures at 2,000 a second, from profiles and logs. "Before" is that quieter run.
+Typical figures at 2,000 a second, from profiles and logs. "Before" is that quieter run, but its last two rows are from builds with only the first changes.
 
 | phase, s | before | after | what the signer does |
 |---|---|---|---|
@@ -57,9 +57,9 @@ settle, and 0.4 for a payment (computed).
 
 | change | measure | without | with |
 |---|---|---|---|
-| From plan 8, four seconds of the group's time end the stretch of a checkpoint | from the start until the replay has ended, s | 1.8 to 2.2 | 0.9 to 1.4 |
-| The accounts' pages are read ahead | the same for one signer on a disk, with a cold page cache, s | 2.6, 4.4, 1.8 | 1.2, 1.5 |
-| A backlog of the ledger's entries is reported whole | the order's position stands still afterwards, s | 1.1 or more, in both traces | 0.5 at most, in two |
+| From plan 8, four seconds of the group's time end the stretch of a checkpoint | from the start until the replay has ended, s | 1.7 to 2.2 | 0.9 to 1.6 |
+| The accounts' pages are read ahead | the same for one signer on a disk, with a cold page cache, s | 2.6, 4.4, 1.9 | 1.2, 1.5 |
+| A backlog of the ledger's entries is reported whole | the order's position stands still afterwards, s | 1.1 or more, in both traces | 0.5 and 0.6 |
 | Ordered blocks are only skimmed | decoding and noting the log's blocks, ms | 154 | about 20 |
 | Distances are kept across a restart | the longest waits of the first half second, in the order's model, ms | 874 | 263 |
 | The client offers work to a signer that holds its probe | the longest wait, less the second down and the time until ready, s | 2.3, 2.9, 2.4, 3.1 | 2.0, 2.4, 3.1, 2.2, 2.1, 2.1 |
@@ -75,7 +75,7 @@ backup's saves took 7.9% of a signer against 6.4%, in one profile each. I had ex
 the commit's message says so, wrongly. At 2,000 a second across regions, each checkpoint holds all signers for about 25 ms. The p99 was
 454 and 493 ms with the rule, and 480 twice without.
 
-**Wrong guess:** an eighth of the replay would take an eighth of the time. It took three fifths, and the longest wait didn't fall at all.
+**Wrong guess:** an eighth of the replay would take an eighth of the time. It took two thirds, and the longest wait didn't fall at all.
 Four seconds of load already wake half of all accounts, and the first use of each costs about 80 µs.
 
 **Cold pages.** A start made 5,600 small reads one after another, nearly all for accounts' heads and inventories. Those two ranges are now
