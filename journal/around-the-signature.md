@@ -51,6 +51,17 @@ A marker's times are medians for batches of 64, with the caches flushed before e
 
 The cosigner had hashed every template that the ledger showed while any other waited for its parent. In a backlog one always does.
 
+## Against the release
+
+These are three pairs in turn, of 8c0cb01c and fa384563. The latter also has the first changes to the plan and the store.
+
+| | release | now | ratios |
+|---|---|---|---|
+| confirmed a second | 12,476; 13,665; 10,967 | 13,988; 11,350; 12,224 | 1.12, 0.83, 1.11 |
+| a request's cost, with the release's library as 100 | 261; 248; 256 | 239; 221; 228 | 1.09, 1.12, 1.13 |
+
+In the second pair the cores slowed: a signature took the newer build about a third longer (computed). The second row removes such drift, and takes the larger table as 4% quicker. Only a quiet machine can confirm the rate.
+
 ## What the changes cost
 
 - **This project's SHA-256 now sees the key at all seven operators,** if they have AVX2. The careful mix of four in seven covers only the curve code, and no setting avoids the hash. The guards against faults are [those of vector signing](cheaper-nonces.md#vector-signing-each-nonce-twice-in-lanes): two derivations in different lanes, and one by the library in each batch, which here has at most 32. Against a side channel there are only [the tests of constant time](constant-time.md). Nobody outside has audited the kernel. In return, dcrd no longer leaves those nonces in freed memory. To undo it, have `byDefault` call `deriveByDcrd`.
