@@ -27,6 +27,8 @@ Another change is for a start across regions. The limit on a backlog's unsubmitt
 
 **The cost.** More treasuries now share a lasting backlog. The median wait of ranks 101 to 1,000 was 3.1 s in that run. It had been 0.6 s, after a burst that was about as many seconds' work.
 
+None of these rules acts beside a single flood. With `--rate 2000 --flood 20000` and backups, the quietest treasuries' p99 was 110 and 102 ms, between the release's runs of 96 and 195. An earlier pair, with cores that stalled, had 486 ms against 234 before these changes.
+
 ## Where the time goes
 
 These are four returns to 200,000 requests, in the order old, new, new, old. The new build also has the cheaper nonces, markers and plan of the same period.
