@@ -41,8 +41,8 @@ type client struct {
 	pins   rate.Limiter
 	usedAt time.Time
 	busy   bool
-	last   Certified // see [chunker]; only its task uses it
-	queued []Query   // those that came while a task was running: its latest about history, and about the state
+	last   *Certified // see [chunker]; only its task uses it, so the loop must not copy it
+	queued []Query    // those that came while a task was running: its latest about history, and about the state
 }
 
 // pin is a frozen state. Its lock keeps it open while a task reads it.
@@ -121,7 +121,10 @@ func (s *Server) Ask(now time.Time, peer int, q Query) (t *Task, err error) {
 	}
 	c.busy, t = true, &Task{Peer: peer, Rest: func() {}, query: q, server: s}
 	if q.Subject == Epochs {
-		t.latest, t.last = s.latest(), &c.last
+		if c.last == nil {
+			c.last = new(Certified)
+		}
+		t.latest, t.last = s.latest(), c.last
 		return t, nil
 	}
 	frozen := c.pin != nil && q.Epoch > 0 && c.pin.epoch == q.Epoch
