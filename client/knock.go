@@ -25,7 +25,7 @@ func (r *router) knock(k *kind) (signer int, ok bool) {
 		room.withheld = 0 // a signer that returns puts the outage's batches aside, so those take no room from new ones
 		waits := !s.stalled.IsZero() || !s.probing.IsZero()
 		suits := waits && now.After(s.shunUntil) && room.open(now)
-		if suits && (!ok || s.way() < r.signers[signer].way()) {
+		if suits && (!ok || s.likelierThan(&r.signers[signer])) {
 			signer, ok = i, true
 		}
 	}
@@ -34,6 +34,14 @@ func (r *router) knock(k *kind) (signer int, ok bool) {
 	}
 	k.rooms[signer].withheld, k.rooms[signer].restUntil = 0, now.Add(defaultRest)
 	return signer, true
+}
+
+// likelierThan puts a signer that has answered first, since a frozen one holds a probe too. Otherwise the nearer is.
+func (s *standing) likelierThan(other *standing) bool {
+	if answered := !s.stalled.IsZero(); answered == other.stalled.IsZero() {
+		return answered
+	}
+	return s.way() < other.way()
 }
 
 // outdated reports whether a call's error says nothing of the signer now. After an outage, the calls that it held up run out
