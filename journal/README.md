@@ -123,6 +123,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Going around cut links](cut-links.md)
 - [Three regions in 350 ms](regions.md)
 - [Promise 5 on slow links](slow-links.md)
+- [Going around a link that stalls](stalled-links.md)
 
 ### Signing
 
@@ -343,6 +344,13 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Cheaper rounds, saves and accounts at full load](overloaded-rounds.md)
 - [What was left in a backlog, an old group and vector signing](backlogs-and-old-groups.md)
 - [A burst at an idle treasury takes one coin for each request](one-coin-in-a-burst.md)
+- [Even upkeep, and a return that ends](even-upkeep.md)
+- [A crash under load](a-crash-under-load.md)
+- [Restarts in turn, across four sites](restarts-in-turn.md)
+- [Why a small deficit made a long wait](a-backlog-goes-oldest-first.md)
+- [The plan at full load](the-plan-at-full-load.md)
+- [Around the signature](around-the-signature.md)
+- [Full size on separate machines](full-size-on-separate-machines.md)
 
 ### Earlier figures
 
@@ -351,6 +359,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [The simulated ledger's figures at 0.4.0](ledger-figures-0.4.0.md)
 - [The plan's figures under version 4](plan-figures-of-version-4.md)
 - Plots of the wait [against load](wait-load.svg) and [through a failure](wait-failure.svg)
+- [The figures at 0.7.0](figures-at-0.7.0.md)
 
 ### Testing and measuring
 

@@ -2,7 +2,7 @@
 
 **Problem.** A group at 2,000 a second takes 173 million ids a day, and every figure was from its first minutes. Past 200 million ids the filters no longer fitted, and a new id cost 7 to 12 reads. The manifest grew by 55,000 entries a day, all in memory. The aim for day 100, with 17 billion ids: about one read, 1 GiB, a restart in 5 s, and day one's rate and p99 within 20%.
 
-[Performance](../docs/performance.md#age) has the results. The benchmarks here ran on one core of a busy 32-core AMD EPYC virtual machine.
+[Performance](figures-at-0.7.0.md#age) has the results. The benchmarks here ran on one core of a busy 32-core AMD EPYC virtual machine.
 
 ## The roofline
 

@@ -2,7 +2,7 @@
 
 **The problem.** Against release 0.6.0, a backlog of 200,000 took 0.77 of the time (aim 0.75), and vector signing paid 1.22 times as much (aim 1.5). An old group kept 75 to 83% of a new one's rate (aim 85%), and its wiped signer took 0.73 of the time (aim 0.7).
 
-All runs have one core a signer, on ten cores of a 32-core AMD EPYC virtual machine with IFMA whose other cores were busy. One program cleared the same backlog in 10.2 and 12.7 s. So small gains are given as shares of a `perf` profile, beside a part that the change left alone. The commands are those of [Performance](../docs/performance.md#full-load-and-backlogs).
+All runs have one core a signer, on ten cores of a 32-core AMD EPYC virtual machine with IFMA whose other cores were busy. One program cleared the same backlog in 10.2 and 12.7 s. So small gains are given as shares of a `perf` profile, beside a part that the change left alone. The commands are those of [Performance](figures-at-0.7.0.md#full-load-and-backlogs).
 
 | in turn, at 448f712f | 0.6.0 | now | ratio of the medians |
 |---|---|---|---|

@@ -301,6 +301,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Estimates and payout files hung in other thresholds](estimates-in-other-thresholds.md)
 - [One signer could answer an approval](liar-answered-an-approval.md)
 - [Steady reads kept every signer marked down](reads-kept-signers-down.md)
+- [A quiet treasury's calls joined an outage's backlog](quiet-calls-after-an-outage.md)
 
 ## The Python client
 
@@ -517,6 +518,11 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [`fleet place` and `charter create` guessed](two-commands-guessed.md)
 - [A late payment in a retired treasury kept the successor paused for good](late-payment-of-a-retired-treasury.md)
 - [A succession dropped who rejected a request, and why](rejections-lost-in-a-succession.md)
+- [A closed wallet was barred only up to its first million addresses](barred-past-a-million.md)
+- [A closing could skip the check of earlier groups' sweeps](closings-that-skipped-the-earlier-groups.md)
+- [Voters guessed which addresses another group had closed](asking-the-group-that-closed.md)
+- [A successor inherited a retired identity's role](a-successor-inherited-a-retired-identity.md)
+- [A move trusted a policy from after the close](screening-dropped-after-the-close.md)
 
 ## Upgrades and releases
 
@@ -586,6 +592,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Health missed stalled treasuries](survey-missed-idle-treasuries.md)
 - [Two alerts stayed silent, and one fired falsely](three-misleading-alerts.md)
 - [Health called a quick disk slow](a-quick-disk-on-a-full-core.md)
+- [Health counted requests as unfunded that lacked only volume](exempt-requests-counted-as-unfunded.md)
 
 ## Set-up, processes and fleets
 
@@ -607,6 +614,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A charter for Bitcoin spoilt a fleet's folder](bitcoin-charter-in-a-fleet.md)
 - [Packed names stayed with an abandoned successor](names-of-an-abandoned-successor.md)
 - [A fleet's packed names stayed with the closed group](packed-names-after-a-succession.md)
+- [A group that was founded anew still misses the earlier charter's deposits](deposits-to-an-earlier-charter.md)
 
 ## Speed
 
@@ -627,3 +635,4 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A test took a restart for an empty cache](a-restart-fills-the-cache.md)
 - [The simulation's own limits failed its seeds](the-small-feed.md)
 - [Five seeds in which a fee seemed to pass its bound](five-seeds-whose-fees-seemed-too-high.md)
+- [A test read the feed before the collector had run](a-test-read-before-the-collector.md)

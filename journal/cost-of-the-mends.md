@@ -30,4 +30,4 @@ The same method, with b91b184. Its p99 was 33, 31 and 32 ms against 30, 26 and 2
 
 ## After the last mends
 
-The same method, with 9de16bd. [The manual](../docs/performance.md#one-group-one-machine) has the table. The median wait is 4 to 5 ms longer than 0.3.0's, and the p99 3 to 11 ms. The highest rate is lower by 0, 16 and 17%, and within the range of b91b184. Every audit passed. This machine also lacked the vector instructions, so vector signing was never timed again.
+The same method, with 9de16bd. [The manual](figures-at-0.7.0.md#one-group-one-machine) has the table. The median wait is 4 to 5 ms longer than 0.3.0's, and the p99 3 to 11 ms. The highest rate is lower by 0, 16 and 17%, and within the range of b91b184. Every audit passed. This machine also lacked the vector instructions, so vector signing was never timed again.

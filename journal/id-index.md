@@ -45,4 +45,4 @@ Ids are indexed in sorted runs, each with a Bloom filter of 2 bytes an id. A pro
 
 Older filters are copied to the file `current/filters`, interleaved so that one read probes them all. The reads for a block's ids start when it arrives, and overlap. On Linux, a file that is larger than half the machine's memory is read in batches, past the kernel's cache. With the default memory a lone group has no such file for its first 134 million ids, and writes it anew in the background after each 134 million more. Meanwhile it is on the disk twice.
 
-The file is the signer's own, and a backup may leave it out. It is made only of pages that match the state's manifest. It is deleted if a page of the index turns out to be wrong, or a copied state has other ids, or there is no whole state. If it is missing or damaged, as after an upgrade or a lost disk, the signer writes it as fast as it can. Until then a new id costs a read for each old run. See [the figures](../docs/performance.md#age).
+The file is the signer's own, and a backup may leave it out. It is made only of pages that match the state's manifest. It is deleted if a page of the index turns out to be wrong, or a copied state has other ids, or there is no whole state. If it is missing or damaged, as after an upgrade or a lost disk, the signer writes it as fast as it can. Until then a new id costs a read for each old run. See [the figures](figures-at-0.7.0.md#age).

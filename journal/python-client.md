@@ -2,7 +2,7 @@
 
 The client of 0.2.0 opened a connection, made a TLS context and started a timer thread for every HTTP call, and each withdrawal took at least two. Nothing was shared between callers. It tried signers one after another, so a frozen one cost its whole 2 s. With the ledger down it cut off its own last call at the deadline, and reported that as "Remote end closed connection".
 
-[The figures](../docs/performance.md#the-clients) say which machine each is from. Those here that say *busy* are from 32 shared cores at a load average of 30 to 50.
+[The figures](figures-at-0.7.0.md#the-clients) say which machine each is from. Those here that say *busy* are from 32 shared cores at a load average of 30 to 50.
 
 ## The HTTP library
 
