@@ -18,7 +18,7 @@ const stuckAfter = 2 * time.Second
 type Obstacle struct {
 	TxID      bitcoin.TxID
 	Unsigned  order.Set      // if it has too few signatures: whose are missing, or were forged
-	Rejection *ledger.Result // of a transaction whose signatures this signer has checked
+	Rejection *ledger.Result // of this very transaction, whose signatures this signer has checked
 }
 
 // Obstacle returns nil unless the oldest committed template is held up. It may then be by the time returned.
@@ -33,7 +33,7 @@ func (c *Cosigner) Obstacle(now time.Time) (*Obstacle, time.Time) {
 	o := &Obstacle{TxID: c.txid(e)}
 	if e.have.Len() < c.Threshold {
 		o.Unsigned = e.batch.holders &^ e.have
-	} else if e.result.Verdict != ledger.Accepted {
+	} else if e.number == c.rejected && e.result.Verdict != ledger.Accepted {
 		o.Rejection = c.rejection
 	}
 	return o, time.Time{}

@@ -53,10 +53,10 @@ func (c *Cosigner) Checked(now time.Time, job *Job, bad []order.Set) {
 		}
 		if e := c.entries.get(item.Number); e != nil {
 			e.submitting = false
-			if bad[i] == 0 {
-				c.rejection = new(e.result)
-			} else {
+			if bad[i] != 0 {
 				e.result = ledger.Result{}
+			} else if e == c.oldest() {
+				c.rejected, c.rejection = e.number, new(e.result)
 			}
 			if e.have &^= bad[i]; bad[i].Without(c.Self) != 0 {
 				c.offer(e)
