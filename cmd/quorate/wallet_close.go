@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -49,23 +50,28 @@ func chooseClosure(cmd *cobra.Command) chooser {
 			return charter.Change{}, usageError("a wallet closes for all the group's treasuries at once, so name the group, and not %s", s.treasury)
 		}
 		own := p
-		own.Cleared = saysCleared(s, now, p)
+		own.Cleared = saysCleared(cmd.Context(), s, now, p)
 		return charter.Change{Action: charter.Amend, Version: now.Version, Replaces: &own}, nil
 	}
 }
 
 // saysCleared reports whether a closing states that the earlier groups' sweeps were checked, as [vote.checkForebears] will see to.
 // It doesn't under plan 7, which would ignore such a vote.
-func saysCleared(s session, now review.Rules, p charter.Replacement) bool {
+func saysCleared(ctx context.Context, s session, now review.Rules, p charter.Replacement) bool {
 	if !s.Charter().IsSuccessor() {
 		return false
 	} else if now.Replaces != nil { // it may be this very change
 		return now.Replaces.Cleared
 	}
 	p.Cleared = true
-	_, err := readPreview(root.Context(), s, charter.Change{Action: charter.Amend, Treasury: charter.Group, Version: now.Version, Replaces: &p})
+	_, err := readPreview(ctx, s, charter.Change{Action: charter.Amend, Treasury: charter.Group, Version: now.Version, Replaces: &p})
+	return !refusesCleared(err)
+}
+
+// refusesCleared tells plan 7's objection to such a closing from all others, which either plan may have.
+func refusesCleared(err error) bool {
 	no, answered := errors.AsType[*client.Error](err)
-	return !answered || no.Code != request.CodeInvalidApproval
+	return answered && no.Code == request.CodeInvalidApproval && strings.Contains(no.Message, charter.ErrClosureSaysMore.Error())
 }
 
 func fleetWalletClose(dir *string) *cobra.Command {

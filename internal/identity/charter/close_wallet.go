@@ -92,6 +92,9 @@ func (c *Committee) closeWallets() error {
 	return nil
 }
 
+// ErrClosureSaysMore is also what plan 7 says of a closing that is [Replacement.Cleared]. Voters know that plan by these words.
+var ErrClosureSaysMore = errors.New("a vote that closes a wallet names only the wallet and the write-off")
+
 // checkClosure is the part of [Committee.Check] that the chain of eras doesn't show.
 func (p *Replacement) checkClosure() error {
 	switch closes := p.Closes != (Closure{}); {
@@ -100,7 +103,7 @@ func (p *Replacement) checkClosure() error {
 	case p.Cleared && !closes:
 		return errors.New("only a vote that closes a wallet speaks of earlier groups' sweeps")
 	case closes && (p.Closes.From != 0 || p.Exposed):
-		return errors.New("a vote that closes a wallet names only the wallet and the write-off")
+		return ErrClosureSaysMore
 	}
 	return nil
 }
