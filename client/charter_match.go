@@ -21,6 +21,5 @@ type Barred = wire.Barred
 
 // Bars asks the group that of an address. It takes any key.
 func (c *Client) Bars(ctx context.Context, address string) (Barred, error) {
-	fingerprint := c.charter.Fingerprint()
-	return agreed[Barred](ctx, c, message{path: "barred", query: url.Values{"fingerprint": {hex.EncodeToString(fingerprint[:])}, "address": {address}}})
+	return agreed[Barred](ctx, c, message{path: "barred", query: url.Values{"proof": {c.charter.Proof(address)}, "address": {address}}})
 }

@@ -13,6 +13,7 @@ package charter
 import (
 	"cmp"
 	"crypto/ed25519"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -84,6 +85,7 @@ type Charter struct {
 	audience    string
 	fingerprint [32]byte
 	tagKey      [32]byte
+	proofKey    [32]byte
 }
 
 // New checks c and returns a copy that is ready for use. A zero depth, plan version or fee bound
@@ -110,6 +112,7 @@ func New(c Charter) (*Charter, error) {
 	c.fingerprint = sha256.Sum256(c.canonical())
 	c.wallet = c.wallet.WithChainCode(c.ChainCode())
 	c.tagKey = sha256.Sum256(append(codec.AppendBytes(nil, "quorate tag key 1"), c.canonical()...))
+	c.proofKey = sha256.Sum256(append(codec.AppendBytes(nil, "quorate proof key 1"), c.canonical()...))
 	c.audience = c.makeAudience()
 	return &c, nil
 }
@@ -252,6 +255,13 @@ func (c *Charter) Fingerprint() [32]byte { return c.fingerprint }
 // charter. The ledger and the signers show strangers the members' keys and the fingerprint, and must never show
 // them the requesters' keys.
 func (c *Charter) TagKey() [32]byte { return c.tagKey }
+
+// Proof shows that whoever asks a question has the charter. Like [Charter.TagKey], it takes the whole of it.
+func (c *Charter) Proof(question string) string {
+	mac := hmac.New(sha256.New, c.proofKey[:])
+	mac.Write([]byte(question))
+	return fmt.Sprintf("%x", mac.Sum(nil))
+}
 
 // Wallet returns the founders' multisig wallet, whose script names the group. Signers use [Committee.Wallet].
 func (c *Charter) Wallet() *bitcoin.Wallet { return c.wallet }

@@ -95,7 +95,7 @@ var routes = []route{
 	{http.MethodPost, "estimate", nil, reading(estimate)},
 	{http.MethodPost, "preview", nil, reading(preview)},
 	{http.MethodGet, "charter", []string{"fingerprint"}, compareCharter},
-	{http.MethodGet, "barred", []string{"fingerprint", "address"}, barred},
+	{http.MethodGet, "barred", []string{"proof", "address"}, barred},
 	{http.MethodGet, "eras", []string{"after"}, eras},
 	{http.MethodPost, "approvals", nil, approve},
 	{http.MethodGet, "health", nil, reporting(health)},

@@ -10,7 +10,7 @@ import (
 	"quorate/internal/core/request"
 )
 
-// Limits on what calls with unknown keys can cost a group. Anyone can make such a call.
+// Limits on what calls with unknown keys, or none, can cost a group. Anyone can make such a call.
 const (
 	barrierGap     = 250 * time.Millisecond // between the starts of two barriers
 	barrierTimeout = 2 * time.Second
@@ -55,14 +55,16 @@ type barriers struct {
 }
 
 type barrier struct {
+	reads  []func(*plan.View) error // fixed once it has begun
 	done   chan struct{}
 	passed bool      // set before done closes
 	time   time.Time // the group's
 }
 
 // await returns a barrier after which [Group.Keys] holds every change that any signer had shown before the call.
-func (s *barriers) await(ctx context.Context, g Group) (*barrier, error) {
-	b := s.join(g)
+// The barrier makes the call's own reads too. After an error they may still be running.
+func (s *barriers) await(ctx context.Context, g Group, reads ...func(*plan.View) error) (*barrier, error) {
+	b := s.join(g, reads)
 	if b == nil {
 		return nil, errNoRoom
 	}
@@ -78,11 +80,11 @@ func (s *barriers) await(ctx context.Context, g Group) (*barrier, error) {
 	return b, nil
 }
 
-// join returns the next barrier, or nil if too many calls wait.
-func (s *barriers) join(g Group) *barrier {
+// join returns the next barrier, or nil if too many calls wait. A call that hangs up leaves its reads behind.
+func (s *barriers) join(g Group, reads []func(*plan.View) error) *barrier {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waiting == maxWaiting {
+	if s.waiting == maxWaiting || s.next != nil && len(s.next.reads)+len(reads) > maxWaiting {
 		return nil
 	}
 	s.waiting++
@@ -90,6 +92,7 @@ func (s *barriers) join(g Group) *barrier {
 		s.next = &barrier{done: make(chan struct{})}
 		time.AfterFunc(time.Until(s.began.Add(barrierGap)), func() { s.begin().read(g) })
 	}
+	s.next.reads = append(s.next.reads, reads...)
 	return s.next
 }
 
@@ -115,6 +118,11 @@ func (b *barrier) read(g Group) {
 	var now time.Time
 	err := g.View(ctx, func(t *plan.View) error {
 		now = t.Time()
+		for _, read := range b.reads {
+			if err := read(t); err != nil {
+				return err
+			}
+		}
 		return nil
 	})
 	if err == nil {

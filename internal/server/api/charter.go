@@ -1,7 +1,9 @@
 package api
 
 import (
+	"crypto/subtle"
 	"encoding/hex"
+	"errors"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/plan"
@@ -11,33 +13,36 @@ import (
 
 // These calls are for the operators of another group, who are about to send funds and have no key here.
 
-func (c *call) hasFingerprint() bool {
+// compareCharter answers anyone, and so tells nothing to a caller that lacks the fingerprint.
+func compareCharter(c *call) error {
 	own := c.charter.Fingerprint()
-	return c.r.URL.Query().Get("fingerprint") == hex.EncodeToString(own[:])
+	return c.answer(wire.CharterMatch{Same: c.r.URL.Query().Get("fingerprint") == hex.EncodeToString(own[:])})
 }
 
-// compareCharter answers anyone, and so tells nothing to a caller that lacks the fingerprint.
-func compareCharter(c *call) error { return c.answer(wire.CharterMatch{Same: c.hasFingerprint()}) }
+var (
+	errNoProof = request.Errorf(request.CodeForbidden, "proof", "the proof is not for this address and the charter that this signer runs")
+	errUnread  = request.Errorf(request.CodeRecovering, "", "this signer can't check with its group now")
+)
 
-var errOtherFingerprint = request.Errorf(request.CodeForbidden, "fingerprint", "this signer runs the group under a charter with another fingerprint")
-
-// barred answers whoever has the charter, and so could derive the group's addresses anyway. All such callers have one share of the room.
+// barred answers whoever has the charter, and so could derive the group's addresses anyway.
+// That may be any payee, so the calls share the barriers of unknown keys.
 func barred(c *call) error {
-	if !c.hasFingerprint() {
-		return errOtherFingerprint
+	address := c.query.Get("address")
+	if subtle.ConstantTimeCompare([]byte(c.query.Get("proof")), []byte(c.charter.Proof(address))) != 1 {
+		return errNoProof
 	}
-	script, err := bitcoin.ParseAddress(c.charter.Network, c.query.Get("address"))
+	script, err := bitcoin.ParseAddress(c.charter.Network, address)
 	if err != nil {
 		return request.Errorf(request.CodeMalformed, "address", "%.200v", err)
 	}
-	if err := c.enter(&c.gate.reads, holder{Share: c.share()}); err != nil {
-		return err
-	}
-	said, err := view(c, func(t *plan.View) (said wire.Barred, err error) {
+	var said wire.Barred
+	_, err = c.gate.barriers.await(c.r.Context(), c.group, func(t *plan.View) (err error) {
 		said.Barred, said.Known, err = t.Bars(script)
-		return said, err
+		return err
 	})
-	if err != nil {
+	if errors.Is(err, errUnsure) {
+		return errUnread
+	} else if err != nil {
 		return err
 	}
 	return c.answer(said)

@@ -673,13 +673,13 @@ paths:
     get:
       operationId: barred
       summary: Say whether an address is in one of the group's wallets that is closed or closing.
-      description: Another group's operators ask before they vote to pay it. They have no key here, so the call takes the charter's fingerprint instead.
+      description: Another group's operators ask before they vote to pay it. They have no key here, so the call takes a proof that they have the charter.
       security: []
       parameters:
-        - name: fingerprint
+        - name: proof
           in: query
           required: true
-          schema: { type: string, description: In lower-case hex. }
+          schema: { type: string, description: "The HMAC-SHA256 of `address`, in lower-case hex. Its key is a hash of the whole charter, which the fingerprint doesn't give: see `Charter.Proof` in the source." }
         - name: address
           in: query
           required: true
