@@ -238,14 +238,32 @@ func TestANewPolicyAfterTheCloseKeepsNoPausedTreasuryFromItsSweep(t *testing.T) 
 	})
 }
 
-func TestATreasuryScreensForAMoveIfItDidAtTheClose(t *testing.T) {
+func TestAMoveGoesByThePolicyOfTheCloseOnlyWhereTheHeirHasIt(t *testing.T) {
 	w := groupUnder(treasury.Version, 2, screening)
 	carryOut(w, closeGroup)
 	w.Settle(100)
 	plain := w.Group.Charter.Policy
 	plain.ScreenDeposits, plain.Approvers = false, nil
-	carryOut(w, charter.Change{Action: charter.SetPolicy, Treasury: 1, Policy: &plain, EndsScreening: true})
-	if rulesIn(w, 1).Policy.ScreenDeposits || !must(w.Remains().Screens(1)) {
-		t.Error("a move would take the heir of treasury 1 for one that freezes nothing")
+	for n := range uint32(2) {
+		carryOut(w, charter.Change{Action: charter.SetPolicy, Treasury: n, Policy: &plain, EndsScreening: true})
+		if rulesIn(w, n).Policy.ScreenDeposits {
+			t.Fatalf("treasury %d still screens", n)
+		}
+	}
+	own := w.Group.Charter.Address()
+	for name, c := range map[string]struct {
+		treasury uint32
+		from     charter.Predecessor
+		screens  bool
+	}{
+		"a further treasury":    {1, charter.Predecessor{Address: own}, true},
+		"treasury 0":            {0, charter.Predecessor{Address: own}, false},
+		"a salvage's successor": {1, charter.Predecessor{Address: own, Salvage: charter.FromFolders}, false},
+		"a later group":         {1, charter.Predecessor{Address: "another", Earlier: own}, false},
+		"the salvage itself":    {1, w.Group.Charter.Predecessor, false},
+	} {
+		if got := must(w.Remains().Screens(c.treasury, &charter.Charter{Predecessor: c.from})); got != c.screens {
+			t.Errorf("%s: screens is %v", name, got)
+		}
 	}
 }

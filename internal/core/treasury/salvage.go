@@ -247,10 +247,12 @@ func (r Remains) EachScreenedOf(n uint32, each func(Screened)) (err error) {
 	return nil
 }
 
-// Screens reports whether the last policy that the signer knew of a treasury has screen_deposits, or the one that it handed over.
-func (r Remains) Screens(n uint32) (_ bool, err error) {
+// Screens reports whether the last policy that the signer knew of a treasury has screen_deposits, or the one that a successor
+// has from the close. Only the further treasuries of the next group have that, and not after a salvage: see [Remains.Bequest].
+func (r Remains) Screens(n uint32, successor *charter.Charter) (_ bool, err error) {
 	defer paged.Catch(&err)
-	if n < r.KnownTreasuries() {
+	from := successor.Predecessor
+	if n > 0 && n < r.KnownTreasuries() && from.Salvage == "" && from.Address == r.t.charter.Address() {
 		if atClose, closed := r.t.peek(n).bequest(); closed && handover.ReadBequest(codec.NewReader(atClose.Content)).Policy.ScreenDeposits {
 			return true, nil
 		}

@@ -47,7 +47,7 @@ type unclearedCoin struct {
 func ReadScreening(disk treasury.Remains, successor *charter.Charter) (Screening, error) {
 	s := Screening{cleared: map[bitcoin.Outpoint]bool{}}
 	for n := range disk.KnownTreasuries() {
-		screens, err := disk.Screens(n)
+		screens, err := disk.Screens(n, successor)
 		frozen := disk.EachScreenedOf(n, func(d treasury.Screened) { s.cleared[d.Outpoint] = false })
 		credited := disk.EachDepositOf(n, func(d treasury.Deposit) { s.cleared[d.Outpoint] = true }) // the released ones too
 		if err := cmp.Or(err, frozen, credited); err != nil {
