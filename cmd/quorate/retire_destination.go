@@ -22,10 +22,7 @@ const endedFlag, successorFlag = "ended", "successor"
 // withNeighbourFlags gives the flags of [vote.checkOtherGroupsTake] to a command whose vote names an address.
 func withNeighbourFlags(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().String(successorFlag, "", "a `folder` with the directory of this group's successor, if your own doesn't list that")
-	if cmd.Flags().Lookup(endedFlag) == nil {
-		cmd.Flags().StringSlice(endedFlag, nil, "the `address` of another group whose signers have stopped for good, and so are not asked")
-	}
-	return cmd
+	return withPredecessorFlags(cmd)
 }
 
 // checkOtherGroupsTake fails if an address is one at which another group credits nothing, or may be.
@@ -40,9 +37,12 @@ func (v *vote) checkOtherGroupsTake(ctx context.Context, address string) error {
 		return err
 	}
 	ended, _ := v.cmd.Flags().GetStringSlice(endedFlag)
+	var committees []*charter.Committee
+	stopped := slices.Clone(ended)
 	for _, t := range listed {
+		committees = append(committees, t.Committee())
 		if t.Charter.Predecessor.Salvage != "" {
-			ended = append(ended, t.Charter.Predecessor.Address)
+			stopped = append(stopped, t.Charter.Predecessor.Address)
 		}
 	}
 	var neighbours []succession.Neighbour
@@ -59,7 +59,7 @@ func (v *vote) checkOtherGroupsTake(ctx context.Context, address string) error {
 		if addresses[n.Name] != "" { // two directories may use one name
 			n.Name = t.Charter.Address()
 		}
-		if slices.Contains(ended, t.Charter.Address()) {
+		if slices.Contains(stopped, t.Charter.Address()) {
 			n.Ended = t.Committee()
 		}
 		neighbours, addresses[n.Name] = append(neighbours, n), t.Charter.Address()
@@ -69,7 +69,10 @@ func (v *vote) checkOtherGroupsTake(ctx context.Context, address string) error {
 		err = fmt.Errorf("%w\nRun this again once that group answers. Only if its signers have stopped for good, give --%s %s", err, endedFlag, addresses[silent.Name])
 	}
 	if err == nil {
-		err = v.checkSuccessorKnown(ctx, address, listed, ended)
+		err = checkForebearsKnown(own, script, committees, ended)
+	}
+	if err == nil {
+		err = v.checkSuccessorKnown(ctx, address, listed, stopped)
 	}
 	if err != nil {
 		return classify(fmt.Errorf("nothing was approved: %w", err))
@@ -77,31 +80,56 @@ func (v *vote) checkOtherGroupsTake(ctx context.Context, address string) error {
 	return nil
 }
 
-// knownGroups returns those in the voter's directory, and in the successor's if it has named that.
+// knownGroups returns those in the voter's directory, and in the folders that it has named. Of two entries for one group,
+// it takes the one that knows of more changes.
 func (v *vote) knownGroups() ([]*directory.Treasury, error) {
 	own, _, err := v.loadDirectory()
 	if err != nil {
 		return nil, err
 	}
 	listed := slices.Clone(own.Treasuries)
-	dir, _ := v.cmd.Flags().GetString(successorFlag)
-	if dir == "" {
-		return listed, nil
+	dirs, _ := v.cmd.Flags().GetStringArray(predecessorFlag)
+	if dir, _ := v.cmd.Flags().GetString(successorFlag); dir != "" {
+		dirs = append(dirs, dir)
 	}
-	path, err := (&treasuryFlags{dir: dir}).directoryFile()
-	if err != nil {
-		return nil, err
-	}
-	theirs, err := directory.Load(path)
-	if err != nil {
-		return nil, err
-	}
-	for _, t := range theirs.Treasuries {
-		if _, err := own.Find(t.Charter.Address()); err != nil {
-			listed = append(listed, t)
+	for _, dir := range dirs {
+		path, err := (&treasuryFlags{dir: dir}).directoryFile()
+		if err != nil {
+			return nil, err
+		}
+		theirs, err := directory.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range theirs.Treasuries {
+			i := slices.IndexFunc(listed, func(known *directory.Treasury) bool { return known.Charter.Address() == t.Charter.Address() })
+			if i < 0 {
+				listed = append(listed, t)
+			} else if t.Committee().Era() > listed[i].Committee().Era() {
+				listed[i] = t
+			}
 		}
 	}
 	return listed, nil
+}
+
+// checkForebearsKnown fails if the charter names an earlier group that the voter could neither ask about a script nor search.
+func checkForebearsKnown(c *charter.Charter, script []byte, listed []*charter.Committee, ended []string) error {
+	unlisted := slices.DeleteFunc(earlierGroups(c, listed), func(address string) bool {
+		return slices.ContainsFunc(listed, func(members *charter.Committee) bool { return members.Charter.Address() == address })
+	})
+	advice := fmt.Sprintf("Name a folder with that group's directory and its latest charter.eras with --%s", predecessorFlag)
+	if slices.Contains(unlisted, bitcoin.FormatAddress(c.Network, script)) {
+		return fmt.Errorf("the charter names this very address among its predecessors, and the funds are lost if that wallet is closed or its group has ended. "+
+			"%s, or give another address", advice)
+	}
+	for _, address := range unlisted {
+		if !slices.Contains(ended, address) {
+			return fmt.Errorf("the address may be a closed one of %s, which the charter names among its predecessors, and no directory lists. %s. "+
+				"Only if it has stopped for good, no such folder is left, and you know whose the address is, give --%s %[1]s", address, advice, endedFlag)
+		}
+	}
+	return nil
 }
 
 // checkSuccessorKnown fails if the group has voted to sweep to a successor, and the voter could not ask that about an address.

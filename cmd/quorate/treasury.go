@@ -55,7 +55,8 @@ func treasuryRetireCommand() *cobra.Command {
 		Long: `Vote to close a treasury for good, and to send its funds, now and later, to an address.
 Its ids still answer, and its number is never used again. Another vote can change the address.
 The ids don't move with the funds: any other treasury that is sent a paid id pays it again.
-If the address could be a group's, every other group in the directory is asked whether it has closed that wallet.`,
+If the address could be a group's, every other group in the directory is asked whether it has closed that wallet.
+So are the earlier groups that a successor's charter names: give their folders with --predecessor.`,
 		Args: cobra.NoArgs,
 	}
 	to := cmd.Flags().String("to", "", "`address` that gets the funds")

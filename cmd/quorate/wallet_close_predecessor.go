@@ -22,9 +22,9 @@ import (
 
 const predecessorFlag = "predecessor"
 
-// withPredecessorFlags gives the flags of [vote.checkForebears] to a command that can vote to close a wallet.
+// withPredecessorFlags gives the flags that name earlier groups to a command whose vote depends on those.
 func withPredecessorFlags(cmd *cobra.Command) *cobra.Command {
-	cmd.Flags().StringArray(predecessorFlag, nil, "to close a successor's wallet: a `folder` with an earlier group's directory, and one of its operators' keys; may be repeated")
+	cmd.Flags().StringArray(predecessorFlag, nil, "a `folder` with an earlier group's directory, and to close a wallet one of its operators' keys; may be repeated")
 	cmd.Flags().StringSlice(endedFlag, nil, "the `address` of another group whose signers have stopped for good, and so are not asked")
 	return cmd
 }
@@ -75,19 +75,24 @@ func (v *vote) checkForebears(ctx context.Context, below int, watched ledger.Ext
 
 const redirectAdvice = "have its operators send each treasury's funds to a present address first, with 'quorate treasury retire --to'"
 
-// maySweep returns the addresses of the groups before c, except those that some charter shows to be salvaged. A charter names their
-// later wallets in the same list, and only a listed committee tells those apart. One of release 0.5.0 names only its predecessor.
-func maySweep(c *charter.Charter, listed []*charter.Committee) (addresses []string) {
+// maySweep returns the addresses of the groups before c, except those that some charter shows to be salvaged.
+func maySweep(c *charter.Charter, listed []*charter.Committee) []string {
+	return slices.DeleteFunc(earlierGroups(c, listed), func(address string) bool {
+		salvaged := func(heir *charter.Charter) bool {
+			return heir.Predecessor.Salvage != "" && heir.Predecessor.Address == address
+		}
+		return salvaged(c) || slices.ContainsFunc(listed, func(members *charter.Committee) bool { return salvaged(members.Charter) })
+	})
+}
+
+// earlierGroups returns the addresses of the groups before c. A charter names their later wallets in the same list, and only
+// a listed committee tells those apart. One of release 0.5.0 names only its predecessor.
+func earlierGroups(c *charter.Charter, listed []*charter.Committee) (addresses []string) {
 	charters, ruledOut := map[string]*charter.Charter{c.Address(): c}, map[string]bool{}
 	for _, members := range listed {
 		charters[members.Charter.Address()] = members.Charter
 		for _, later := range members.Wallets()[1:] {
 			ruledOut[later.Address()] = true
-		}
-	}
-	for _, heir := range charters {
-		if heir.Predecessor.Salvage != "" {
-			ruledOut[heir.Predecessor.Address] = true
 		}
 	}
 	addresses = strings.Fields(c.Predecessor.Lineage())
