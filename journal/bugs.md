@@ -523,6 +523,9 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Voters guessed which addresses another group had closed](asking-the-group-that-closed.md)
 - [A successor inherited a retired identity's role](a-successor-inherited-a-retired-identity.md)
 - [A move trusted a policy from after the close](screening-dropped-after-the-close.md)
+- [A move gave the policy of the close to heirs that lack it](heirs-without-the-policy-of-the-close.md)
+- [A successor paid its predecessor's closed wallet](a-successor-paid-its-predecessor.md)
+- [A successor seated a retired identity](a-successor-seated-a-retired-identity.md)
 
 ## Upgrades and releases
 

@@ -165,7 +165,7 @@ func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session, resumes b
 		if err := checkEnded(ctx, cmd, nodes, s.Charter(), old); err != nil {
 			return err
 		}
-		if err := checkNoneRetired(ctx, s, nodes); err != nil || !resumes {
+		if err := checkNoneRetired(ctx, s, nodes, resumes); err != nil || !resumes {
 			return err
 		}
 		return succession.CheckArrived(ctx, old, nodes.own, s.Charter())
@@ -173,12 +173,16 @@ func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session, resumes b
 }
 
 // checkNoneRetired reads each inherited treasury's policy, since the salvaged folder may have missed a change of seats.
-func checkNoneRetired(ctx context.Context, s session, nodes *ledgerNodes) error {
+// The seats matter only to a resume: no handover passes them on.
+func checkNoneRetired(ctx context.Context, s session, nodes *ledgerNodes, resumes bool) error {
 	var earlier []*charter.Committee
 	for address := range strings.FieldsSeq(s.Charter().Predecessor.Lineage()) {
 		if old := nodes.committeeOf(address); old != nil {
 			earlier = append(earlier, old)
 		}
+	}
+	if err := succession.CheckSeats(earlier, s.Committee()); err != nil && resumes {
+		return err
 	}
 	return succession.CheckPolicies(ctx, earlier, max(s.Charter().Predecessor.Treasuries, 1), func(ctx context.Context, n uint32) (*charter.Policy, error) {
 		_, rules, err := readRules(ctx, s, s.Treasury(n).RulesInForce)

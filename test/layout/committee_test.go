@@ -35,6 +35,7 @@ var founders = map[string]string{
 	"convert/convert.go":     "likewise",
 	"oldchange/oldchange.go": "likewise",
 	"btc/poll.go":            "it knows spends from the founders' wallet by one of its keys",
+	"succession/retired.go":  "a sweep goes to the wallet of the successor's founders, whoever has their seats by then",
 }
 
 // foundersWallet lists the files that use the founders' wallet for more than its script, which names the group for good.

@@ -3,6 +3,7 @@ package succession
 import (
 	"bytes"
 	"context"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,6 +72,25 @@ func TestNoFundsGoToASuccessorThatListsARetiredIdentity(t *testing.T) {
 	require.ErrorContains(t, check(older.Predecessor, estate.First), "its policies list a retired identity")
 }
 
+func TestNoSuccessorSeatsARetiredIdentity(t *testing.T) {
+	g := newChanged(t)
+	s, err := Export(t.Context(), g, io.Discard, func(int64) {})
+	require.NoError(t, err)
+	next := chartertest.New(2, 2, func(c *charter.Charter) {
+		c.PlanVersion, c.Predecessor, c.Policy = charter.FirstSalvagePlan, s.Predecessor, *g.last.WithoutRetired(g.left.Policy)
+	})
+	earlier := []*charter.Committee{g.charter.Founding(), g.last}
+	require.NoError(t, CheckSeats(earlier, next.Committee))
+
+	stale := *next.Charter
+	stale.Members = []charter.Member{stale.Members[0], g.charter.Members[6]}
+	seated, err := charter.New(stale)
+	require.NoError(t, err)
+	_, err = Check(t.Context(), g, seated, func(int64) {})
+	require.ErrorContains(t, err, "member signer6 has an identity that this group has retired")
+	require.Equal(t, Retired{Member: "signer6"}, CheckSeats(earlier, seated.Founding()))
+}
+
 func TestEachPolicyOfASalvagesSuccessorIsSearchedForRetiredIdentities(t *testing.T) {
 	g := newChanged(t)
 	earlier := []*charter.Committee{g.charter.Founding(), g.last}
@@ -81,5 +101,5 @@ func TestEachPolicyOfASalvagesSuccessorIsSearchedForRetiredIdentities(t *testing
 		return g.last.WithoutRetired(g.left.Policy), nil
 	}
 	require.NoError(t, CheckPolicies(t.Context(), earlier, 37, inForce))
-	require.Equal(t, Retired{"37"}, CheckPolicies(t.Context(), earlier, 40, inForce))
+	require.Equal(t, Retired{Treasuries: "37"}, CheckPolicies(t.Context(), earlier, 40, inForce))
 }
