@@ -270,6 +270,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [One liar held a requester to a large batch a second](sampling-repeats.md)
 - [A flood could turn away every vote to pause](a-vote-from-a-signers-host.md)
 - [Over 64 readers of balances crowded each other out](balances-of-many-keys.md)
+- [Anyone could call `GET barred`, as fast as the group answered](barred-took-no-charter.md)
 
 ## The Go client
 
@@ -526,6 +527,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A move gave the policy of the close to heirs that lack it](heirs-without-the-policy-of-the-close.md)
 - [A successor paid its predecessor's closed wallet](a-successor-paid-its-predecessor.md)
 - [A successor seated a retired identity](a-successor-seated-a-retired-identity.md)
+- [`wallet close` took any objection for plan 7](any-objection-meant-plan-7.md)
 
 ## Upgrades and releases
 
@@ -596,6 +598,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Two alerts stayed silent, and one fired falsely](three-misleading-alerts.md)
 - [Health called a quick disk slow](a-quick-disk-on-a-full-core.md)
 - [Health counted requests as unfunded that lacked only volume](exempt-requests-counted-as-unfunded.md)
+- [One rejection was blamed on many transactions](a-rejection-blamed-on-others.md)
 
 ## Set-up, processes and fleets
 
