@@ -8,6 +8,6 @@
 
 **Fix.** The policy of the close counts only for a further treasury, in a move to the group's own successor, and not after a salvage. To revert would have brought the first bug back.
 
-**What stays.** If a further treasury began to screen only after the close, a later deposit is listed as uncleared, though its heir freezes nothing until it repeats that vote. The move can't read the heir's policy, and to list a frozen coin as one to credit would be worse.
+**What stays.** If a further treasury began to screen only after the close, a later deposit is listed as uncleared, though its heir freezes nothing until it repeats that vote. The move can't read the heir's policy, and to list a frozen coin as one to credit would be worse. That can still happen in a move to a later group than the successor, if a further treasury dropped screening after the close, its heirs kept it, and that group's charter doesn't screen.
 
 **Test.** `TestAMoveGoesByThePolicyOfTheCloseOnlyWhereTheHeirHasIt`.
