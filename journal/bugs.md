@@ -643,3 +643,4 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Five seeds in which a fee seemed to pass its bound](five-seeds-whose-fees-seemed-too-high.md)
 - [A test read the feed before the collector had run](a-test-read-before-the-collector.md)
 - [A script read a fleet's old ports](a-script-read-the-old-ports.md)
+- [An earlier client met a test's mock](an-earlier-client-met-the-mock.md)

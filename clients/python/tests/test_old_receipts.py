@@ -21,6 +21,7 @@ class OldReceiptsTest(ClusterCase):
         settled = client.withdraw(asked)
         for batch in range(7):  # over a MiB, so that signers restart from a later checkpoint
             client.withdraw([Withdrawal(f"{batch}{i:0127}", PAYEE, huge) for i in range(1000)])
+        client.close()  # or its stream would come back, perhaps to the mock below
         self.restart()
         client = self.client()
         for results in client.status(["paid", "refused"]), client.withdraw(asked):
