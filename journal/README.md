@@ -344,6 +344,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Cheaper rounds, saves and accounts at full load](overloaded-rounds.md)
 - [What was left in a backlog, an old group and vector signing](backlogs-and-old-groups.md)
 - [A burst at an idle treasury takes one coin for each request](one-coin-in-a-burst.md)
+- [The tail at full size, against release 0.7.0](the-tail-at-full-size.md)
 - [Even upkeep, and a return that ends](even-upkeep.md)
 - [A crash under load](a-crash-under-load.md)
 - [Restarts in turn, across four sites](restarts-in-turn.md)

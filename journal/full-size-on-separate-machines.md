@@ -126,6 +126,6 @@ In the ten-minute runs a signer held at most 1,710 MiB, and its data took at mos
 ## What failed
 
 - **One minute was a bad test of capacity.** Five one-core signers kept up for that minute, so I began the ten minutes at 10,000. From 40 to 60 s they finished only 5,400 rows a second, and at 120 s there were 291,000 open. I stopped that run, so it has no audit. The 6,200 are 80% of its rate.
-- **A signer gave a misleading warning.** In that run the busiest signer logged 19 times that the ledger rejects a transaction, and was "no longer stalled" within 0.13 s each time. Each line named another transaction, but all quoted the same missing input. By a reading of the code, `Cosigner.Obstacle` quotes the latest rejection for any old template that the ledger has not yet accepted. I didn't trace the first rejection. No other run logged one.
+- **A signer gave a misleading warning.** In that run the busiest signer logged 19 times that the ledger rejects a transaction, and was "no longer stalled" within 0.13 s each time. Each line named another transaction, but all quoted the same missing input. By a reading of the code, `Cosigner.Obstacle` quotes the latest rejection for any old template that the ledger has not yet accepted. I didn't trace the first rejection. No other run logged one. [The warning is mended](a-rejection-blamed-on-others.md).
 - **A later run with `--addresses 10000000` and few coins never began.** The benchmark then divides the addresses differently, and votes on each treasury that needs more, four at a time. I stopped it after 75 s, and a second try with too many addresses after 30 s. Some treasuries may have kept more addresses from those votes.
 - **A returning signer logged `no-quorum`** once, with "nothing has been ordered for 4s", while the group was paying. That was on one core, and it was ready 5 s later.
