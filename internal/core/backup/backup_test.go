@@ -429,7 +429,7 @@ func TestABackupIsVerifiedWhileItIsReplaced(t *testing.T) {
 // After a restore has refused a damaged backup, the signer starts empty and takes that backup over.
 func TestANewDiskTrustsNoObjectThatItFinds(t *testing.T) {
 	t.Run("unpacked", func(t *testing.T) { checkANewDiskTrustsNoObject(t, true, 1) })
-	t.Run("packed", func(t *testing.T) { checkANewDiskTrustsNoObject(t, false, packSize) })
+	t.Run("packed", func(t *testing.T) { checkANewDiskTrustsNoObject(t, false, maxPack) })
 }
 
 func checkANewDiskTrustsNoObject(t *testing.T, unpacked bool, pageSize int) {

@@ -9,8 +9,16 @@ import (
 // gathers what it writes in packs (catalog.go). It keeps an earlier pack while the state has at least half of it, and
 // otherwise writes the rest again. So packs take at most twice the state's room.
 
-// packSize is the size from which a pack takes no more.
-const packSize = 1 << 20
+// maxPack bounds a pack's object, unless it has only one part. A store may lower that: see [overfull].
+const maxPack = 1 << 20
+
+// overfull marks the refusal of a write that was so large only because the save packs.
+type overfull struct {
+	error
+	packBytes int // for later saves
+}
+
+func (e overfull) Unwrap() error { return e.error }
 
 // savePacked writes the items that the store lacks, and fills the catalog.
 func (s *saver) savePacked() error {
@@ -81,8 +89,10 @@ func (s *saver) isSound(p *pack) bool {
 // writePack writes as many of the first items as fill a pack, and returns how many those are.
 func (s *saver) writePack(items []item) (int, error) {
 	p, contents := new(pack), [][]byte{{format}}
-	for len(p.parts) < len(items) && p.size < packSize {
-		it := items[len(p.parts)]
+	for _, it := range items {
+		if len(p.parts) > 0 && 1+p.size+it.size > s.packBytes {
+			break
+		}
 		data, err := it.read()
 		if err != nil {
 			return 0, err
@@ -96,7 +106,15 @@ func (s *saver) writePack(items []item) (int, error) {
 	p.hash = sha256.Sum256(object[1:])
 	s.catalog, *s.known = append(s.catalog, p), append(*s.known, p)
 	defer s.step(objectWork)
-	return len(p.parts), s.put(p.name(), object)
+	if len(p.parts) == 1 {
+		return 1, s.put(p.name(), object, s.packBytes)
+	}
+	return len(p.parts), s.put(p.name(), object, len(object)/2)
+}
+
+// saveCatalog returns the catalog's hash. That has a line for each part, so a store that refuses it gets no more packs.
+func (s *saver) saveCatalog() ([32]byte, error) {
+	return s.saveHashed(branchKind, s.catalog.encode(), 0)
 }
 
 // recallPacks leaves in known the packs that the store has. If it knows none, it takes those of the state that was saved last.

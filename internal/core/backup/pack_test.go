@@ -2,12 +2,14 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/objects"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/checkpoint"
@@ -154,4 +156,62 @@ func TestALargeStateIsSavedAtThePaceOfTheLog(t *testing.T) {
 		}
 	}))
 	require.InDelta(t, hurried, firstRest, 2*objectWork, "it rests once it has caught up with the log, and no sooner")
+}
+
+// behindProxy takes no write over a limit.
+type behindProxy struct {
+	objects.Store
+	limit int
+}
+
+func (b *behindProxy) Put(ctx context.Context, name string, data []byte) error {
+	if len(data) > b.limit {
+		return objects.ErrTooLarge
+	}
+	return b.Store.Put(ctx, name, data)
+}
+
+func withManySegmentsBehindProxy(t *testing.T, limit int) (*signer, *behindProxy) {
+	s := newSigner(t, chartertest.New(5, 7), 0)
+	proxy := &behindProxy{s.store, limit}
+	s.place.Store = proxy
+	s.restart()
+	s.change(0, all)
+	s.play(1)
+	for range 10 {
+		s.wait(longestRest)
+	}
+	return s, proxy
+}
+
+func TestPacksAreHalvedUntilTheStoreTakesThem(t *testing.T) {
+	// The first limit is nginx's default, and the last is less than the catalog.
+	for limit, mostObjects := range map[int]int{1 << 20: 10, 100 << 10: 100, 30 << 10: manySegments + 10} {
+		s, _ := withManySegmentsBehindProxy(t, limit)
+		require.NoError(t, s.stream.Problem())
+		s.save()
+		count, _ := s.segmentObjects()
+		require.Less(t, count, mostObjects)
+	}
+}
+
+func TestASegmentThatIsTooLargeAloneLeavesOthersPacked(t *testing.T) {
+	s, proxy := withManySegmentsBehindProxy(t, 1<<20)
+	pages, err := checkpoint.Open(s.disk.State)
+	var batch store.Batch
+	batch.Set(pageKey(500), make([]byte, proxy.limit))
+	s.must(errors.Join(err, pages.Write(&batch)))
+	pages.Seal()
+	s.must(pages.Commit(1, fmt.Append(nil, s.stored), new(store.Batch)))
+	s.wait(saveEvery)
+	for range 10 {
+		s.wait(longestRest)
+	}
+	require.ErrorIs(t, s.stream.Problem(), objects.ErrTooLarge)
+
+	proxy.limit *= 2
+	s.change(1, all)
+	s.save()
+	count, _ := s.segmentObjects()
+	require.Less(t, count, 10)
 }

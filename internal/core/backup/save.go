@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/base/objects"
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
 )
@@ -37,8 +38,9 @@ type saver struct {
 	Place
 	state store.Reader
 	step  func(work int)
-	packs bool     // see [Source.Packs]
 	known *catalog // of the last save, and of those that have failed since
+
+	packBytes int // see maxPack; 0 for no packs
 
 	ctx     context.Context
 	writes  *errgroup.Group
@@ -96,18 +98,18 @@ func (s *saver) saveAll(last [32]byte) (hash [32]byte, err error) {
 	if r.Root, err = checkpoint.Export(s.state, s.takeBranch); err != nil {
 		return hash, err
 	}
-	if s.packs {
+	if s.packBytes > 0 {
 		err = s.savePacked()
 	} else {
 		err = s.saveEach(s.items)
 	}
 	if err == nil && len(s.catalog) > 0 {
-		r.catalog, err = s.saveHashed(branchKind, s.catalog.encode())
+		r.catalog, err = s.saveCatalog()
 	}
 	if err != nil {
 		return hash, err
 	}
-	return s.saveHashed(checkpointKind, r.encode())
+	return s.saveHashed(checkpointKind, r.encode(), s.packBytes)
 }
 
 func (p Place) stateNames(ctx context.Context) (held []string, _ error) {
@@ -125,6 +127,7 @@ func (p Place) stateNames(ctx context.Context) (held []string, _ error) {
 type item struct {
 	kind string
 	hash [32]byte
+	size int
 	read func() ([]byte, error) // as an object of its own
 }
 
@@ -134,12 +137,12 @@ func (it item) name() string { return hashName(it.kind, it.hash) }
 func (s *saver) takeBranch(hash [32]byte, entries []byte, segments []checkpoint.Segment) error {
 	for _, segment := range segments {
 		if !s.settled.Covers(segment.ID) {
-			s.items = append(s.items, item{segmentKind, segment.Hash, func() ([]byte, error) { return s.readAnywhere(segment) }})
+			s.items = append(s.items, item{segmentKind, segment.Hash, int(segment.Size), func() ([]byte, error) { return s.readAnywhere(segment) }})
 		} else if err := s.archive(segment); err != nil {
 			return err
 		}
 	}
-	s.items = append(s.items, item{branchKind, hash, asObject(entries)})
+	s.items = append(s.items, item{branchKind, hash, len(entries), asObject(entries)})
 	s.step(partWork + len(entries))
 	return nil
 }
@@ -151,19 +154,19 @@ func asObject(content []byte) func() ([]byte, error) {
 // saveEach gives each item an object of its own.
 func (s *saver) saveEach(items []item) error {
 	for _, it := range items {
-		if err := s.saveObject(it.name(), it.read); err != nil {
+		if err := s.saveObject(it.name(), it.read, s.packBytes); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *saver) saveHashed(kind string, content []byte) ([32]byte, error) {
+func (s *saver) saveHashed(kind string, content []byte, ifRefused int) ([32]byte, error) {
 	hash := sha256.Sum256(content)
-	return hash, s.saveObject(hashName(kind, hash), asObject(content))
+	return hash, s.saveObject(hashName(kind, hash), asObject(content), ifRefused)
 }
 
-func (s *saver) saveObject(name string, read func() ([]byte, error)) error {
+func (s *saver) saveObject(name string, read func() ([]byte, error), ifRefused int) error {
 	done, held := s.needed[name]
 	s.needed[name] = true
 	if done || held && !s.sampled[name] {
@@ -179,14 +182,20 @@ func (s *saver) saveObject(name string, read func() ([]byte, error)) error {
 			return nil
 		}
 	}
-	return s.put(name, data)
+	return s.put(name, data, ifRefused)
 }
 
-// put starts a write. It fails if an earlier one has.
-func (s *saver) put(name string, data []byte) error {
+// put starts a write. It fails if an earlier one has. If the store refuses its size, later saves get ifRefused as packBytes.
+func (s *saver) put(name string, data []byte, ifRefused int) error {
 	s.needed[name] = true
 	s.written += len(data)
-	s.writes.Go(func() error { return s.Store.Put(s.ctx, name, data) })
+	s.writes.Go(func() error {
+		err := s.Store.Put(s.ctx, name, data)
+		if errors.Is(err, objects.ErrTooLarge) && ifRefused < s.packBytes {
+			return overfull{err, ifRefused}
+		}
+		return err
+	})
 	return s.ctx.Err()
 }
 

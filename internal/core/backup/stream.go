@@ -63,6 +63,7 @@ type Stream struct {
 	disk       store.Disk
 	logBytes   int
 	entryBytes int    // see maxEntry
+	packBytes  int    // see maxPack
 	used       bool   // the place is the one in the disk's factPlace
 	origin     []byte // the disk's factOrigin
 
@@ -159,7 +160,7 @@ func (j *Job) Appends() bool { return j.lane == logLane || j.lane == headLane }
 // NewStream returns a stream, and the disk to use from then on. The stream saves a checkpoint after logBytes of
 // entries, or more while checkpoints are large: see pace.go.
 func NewStream(p Place, key ed25519.PrivateKey, disk store.Disk, logBytes int) (*Stream, store.Disk) {
-	s := &Stream{place: p, key: key, disk: disk, logBytes: logBytes, entryBytes: maxEntry}
+	s := &Stream{place: p, key: key, disk: disk, logBytes: logBytes, entryBytes: maxEntry, packBytes: maxPack}
 	s.used, s.origin = bytes.Equal(disk.Facts.Get(factPlace), p.hash()), originOf(disk)
 	s.lossy = disk.Facts.Get(factLossy) != nil
 	disk.Blocks, disk.History = tap{disk.Blocks, s, blocksLog}, tap{disk.History, s, historyLog}
@@ -228,6 +229,9 @@ func (s *Stream) Done(now time.Time, j *Job, err error) {
 	}
 	if j.size > 0 && errors.Is(err, objects.ErrTooLarge) {
 		s.entryBytes = j.size / 2
+	}
+	if refused, ok := errors.AsType[overfull](err); ok {
+		s.packBytes = refused.packBytes
 	}
 	switch {
 	case j.run != s.run:
@@ -403,10 +407,13 @@ func (s *Stream) saveJob(r *run, src Source) *Job {
 	if r.checkpoint == nil || r.bridged { // members that start together then save in turn
 		r.logged = -s.place.Member * s.logBytes / s.place.Charter.Size()
 	}
-	j, last, packs := new(Job), r.lastRoot(), src.Packs()
+	j, last, packBytes := new(Job), r.lastRoot(), 0
+	if src.Packs() {
+		packBytes = s.packBytes
+	}
 	j.work = func(ctx context.Context, rest func()) (err error) {
 		frozen := store.AtLeisure(s.disk.State).Snapshot()
-		saver := saver{Place: s.place, state: frozen, step: j.pace.stepper(rest), packs: packs, known: &s.packs}
+		saver := saver{Place: s.place, state: frozen, step: j.pace.stepper(rest), packBytes: packBytes, known: &s.packs}
 		result, err = saver.save(ctx, last, used, seed)
 		return errors.Join(err, frozen.Close())
 	}
