@@ -48,6 +48,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [`quorate address` believed a stale file, or one signer](address-believed-a-file.md)
 - [A signer showed a forged balance while it searched](a-forged-balance-was-shown.md)
 - [A rehearsal halted the live group](rehearse-with-new-keys.md)
+- [A proxy refused every pack](packs-behind-a-proxy.md)
 
 ## Books, control and the gateway
 
@@ -117,6 +118,8 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Large transactions in the mempool kept signers from their nodes](large-transactions-in-the-mempool.md)
 - [A bump that made a child was told that it made none](a-bump-that-made-a-child.md)
 - [Small bumps made the group's own child 120 times dearer](small-bumps-and-the-last-bid.md)
+- [A batch that was answered in another order stopped the signer](answers-in-any-order.md)
+- [Many groups used up a node's connections](shared-connections-to-a-node.md)
 
 ## Ordering
 
@@ -621,6 +624,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Packed names stayed with an abandoned successor](names-of-an-abandoned-successor.md)
 - [A fleet's packed names stayed with the closed group](packed-names-after-a-succession.md)
 - [A group that was founded anew still misses the earlier charter's deposits](deposits-to-an-earlier-charter.md)
+- [A reload waited for a dead KMS](a-reload-waited-for-a-kms.md)
 
 ## Speed
 

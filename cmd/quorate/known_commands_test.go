@@ -37,10 +37,6 @@ func TestTheResultsOfAFileThatTimedOutHaveItsTxIDs(t *testing.T) {
 	expectScriptToFail(t, "timed-out-results", "FAIL: .*no match for .* in payouts.results.csv")
 }
 
-func TestAReloadWithNoNewKeyFileAsksNoPlugin(t *testing.T) {
-	expectScriptToFail(t, "reload-under-plugin", "FAIL: .*asked unexpectedly exists")
-}
-
 func TestOneSlowReadOfHealthStopsNoChangeOfMembers(t *testing.T) {
 	knownbug.Expect(t, "this change would stop payments: 0 of the members that stay are ready")
 	g := chartertest.New(5, 7)

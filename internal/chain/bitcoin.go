@@ -45,8 +45,8 @@ func cacheDir() string {
 }
 
 // ForSigner returns a signer's ledger on Bitcoin. The index goes in the host's data folder, under a name that no treasury can have.
-func ForSigner(c *charter.Charter, own rpc.Endpoint, data string) (ledger.Node, error) {
-	return btc.Open(btc.Config{Charter: c, Endpoint: own, Dir: filepath.Join(data, "."+indexName(c)), Paced: true})
+func ForSigner(c *charter.Charter, own rpc.Endpoint, pool *rpc.Pool, data string) (ledger.Node, error) {
+	return btc.Open(btc.Config{Charter: c, Endpoint: own, Pool: pool, Dir: filepath.Join(data, "."+indexName(c)), Paced: true})
 }
 
 // Unconfirmed lists a group's spends that are on their way. Only a node on Bitcoin can.

@@ -1,4 +1,4 @@
-// Package sleep waits for a time, unless a context ends first.
+// Package sleep waits for a time or a call, unless a context ends first.
 package sleep
 
 import (

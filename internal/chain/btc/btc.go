@@ -36,6 +36,7 @@ type Config struct {
 	Wallets  []string
 	Closures []charter.Closure // likewise
 	Endpoint rpc.Endpoint
+	Pool     *rpc.Pool // shares connections among a process's groups; may be nil
 	// Dir is the index's own folder. Unless the node is paced, it makes do with a temporary one if this is empty or in use.
 	Dir string
 	FS  vfs.FS // the system's, if nil
@@ -106,7 +107,7 @@ var errNotPolled = fmt.Errorf("%w: the node has not been asked yet", ledger.ErrN
 
 // Open returns a node that opens its index, and begins to poll, at the first call.
 func Open(cfg Config) (*Node, error) {
-	client, err := rpc.New(cfg.Endpoint)
+	client, err := cmp.Or(cfg.Pool, new(rpc.Pool)).Client(cfg.Endpoint)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -27,7 +28,8 @@ func isArmored(data []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(data),
 
 // Lock holds the secret of key files. It takes it from File, or else from Command, the environment or a prompt, only
 // when it meets an encrypted file. It remembers the secret, and asks its file or command again for a key that this
-// doesn't open, such as one that was added to a running host. The zero value is ready for use.
+// doesn't open, such as one that was added to a running host. It also remembers the files that it has opened, so that
+// reading one again asks no plugin. The zero value is ready for use.
 //
 // The secret is a passphrase, an identity from age-keygen, or the identity of an age plugin. A passphrase is stretched
 // with scrypt, which takes about a second and 256 MiB for each file. An identity needs no stretching, and so suits a
@@ -43,7 +45,8 @@ type Lock struct {
 	plain bool
 	// secret is a function so that printing a Lock can't reveal it.
 	secret func() secret
-	proven bool // that secret has opened a file
+	proven bool                                // that secret has opened a file
+	opened map[[sha256.Size]byte]func() []byte // by the hash of the encrypted file
 }
 
 // Plain returns a Lock that writes keys unencrypted. It is only for throwaway clusters.
@@ -93,7 +96,7 @@ func (l *Lock) open(path string) ([]byte, error) {
 		return nil, err
 	}
 	if IsEncrypted(data) {
-		if data, err = l.decrypt(path, data); err != nil {
+		if data, err = l.decryptOnce(path, data); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -155,6 +158,22 @@ func (l *Lock) checkOpens(s secret, sealed []byte) (err error) {
 		return fmt.Errorf("nothing was written, since the key could not be opened again: %w", err)
 	}
 	return nil
+}
+
+func (l *Lock) decryptOnce(path string, data []byte) ([]byte, error) {
+	hash := sha256.Sum256(data)
+	if opened := l.opened[hash]; opened != nil {
+		return opened(), nil
+	}
+	opened, err := l.decrypt(path, data)
+	if err != nil {
+		return nil, err
+	}
+	if l.opened == nil {
+		l.opened = map[[sha256.Size]byte]func() []byte{}
+	}
+	l.opened[hash] = func() []byte { return opened }
+	return opened, nil
 }
 
 func (l *Lock) decrypt(path string, data []byte) ([]byte, error) {

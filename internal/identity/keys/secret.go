@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"filippo.io/age/plugin"
 
 	"quorate/internal/base/infile"
+	"quorate/internal/base/sleep"
 )
 
 const (
@@ -83,13 +85,22 @@ func openWith(text string, data []byte) ([]byte, error) {
 	} else if len(identities) == 0 {
 		return nil, errWrongPassphrase
 	}
-	opened, err := age.Decrypt(bytes.NewReader(data), identities...)
+	opened, err := inTime(func() (io.Reader, error) { return age.Decrypt(bytes.NewReader(data), identities...) })
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, errWrongPassphrase
 	} else if err != nil {
 		return nil, err
 	}
 	return io.ReadAll(opened)
+}
+
+var errSilentPlugin = fmt.Errorf("the age plugin took over %v", commandTime)
+
+// inTime gives a call that may ask a plugin as long as a command has. age can't end a plugin, which is left to itself.
+func inTime(call func() (io.Reader, error)) (io.Reader, error) {
+	ctx, cancel := context.WithTimeoutCause(context.Background(), commandTime, errSilentPlugin)
+	defer cancel()
+	return sleep.Await(ctx, call)
 }
 
 func stretched(passphrase string) ([]age.Identity, error) {

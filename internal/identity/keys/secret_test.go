@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"filippo.io/age"
 	"golang.org/x/text/encoding/unicode"
@@ -91,4 +92,16 @@ func TestALockSeesASecretThatWasAddedToItsFile(t *testing.T) {
 	must(t, os.Remove(lock.File)) // as an operator may, once the host is up
 	_, err = Load(old, lock)
 	must(t, err)
+}
+
+func TestASilentPluginIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		back := make(chan struct{})
+		defer close(back)
+		_, err := inTime(func() (io.Reader, error) {
+			<-back
+			return nil, io.EOF
+		})
+		wantError(t, err, "the age plugin took over 2m")
+	})
 }

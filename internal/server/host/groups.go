@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/base/sleep"
 	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
@@ -42,20 +43,26 @@ func (g group) stop() error {
 	return g.signer.Stop()
 }
 
-func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
+func (h *host) unlock(ctx context.Context, c *config.Config, seats []config.Seat) ([]group, error) {
 	groups := make([]group, len(seats))
 	for i, seat := range seats {
 		groups[i].seat = seat
-		if err := groups[i].unlock(c, h.lock); err != nil {
+		if err := groups[i].unlock(ctx, c, h.lock); err != nil {
 			return nil, err
 		}
 	}
 	return groups, nil
 }
 
-func (g *group) unlock(c *config.Config, lock *keys.Lock) error {
-	ring, err := c.UnlockAll(g.seat, lock)
-	if err != nil {
+var errStopped = errors.New("the process is stopping")
+
+// unlock gives up when ctx ends, since a KMS may be silent.
+func (g *group) unlock(ctx context.Context, c *config.Config, lock *keys.Lock) error {
+	seat := g.seat
+	ring, err := sleep.Await(ctx, func() ([]*keys.Signer, error) { return c.UnlockAll(seat, lock) })
+	if ctx.Err() != nil {
+		return errStopped
+	} else if err != nil {
 		return err
 	}
 	g.keys, g.next = ring[0], nil
@@ -208,7 +215,7 @@ func (h *host) stop(groups []group) error {
 
 // reload brings the groups in line with the files. Groups that stay keep
 // running, and only learn their peers' endpoints, later members and new keys. Failed ones start again.
-func (h *host) reload(configFile, data string) error {
+func (h *host) reload(ctx context.Context, configFile, data string) error {
 	c, err := Load(configFile, data)
 	if err != nil {
 		return err
@@ -240,13 +247,13 @@ func (h *host) reload(configFile, data string) error {
 		rekeyed := added[i].KeyFile != g.seat.KeyFile || added[i].NextKeyFile != "" || len(added[i].WalletFiles)+len(config.WalletFiles(g.seat.KeyFile)) > 0
 		g.seat = added[i]
 		if rekeyed {
-			if err := g.unlock(c, h.lock); err != nil {
+			if err := g.unlock(ctx, c, h.lock); err != nil {
 				return err
 			}
 		}
 		kept, added = append(kept, g), slices.Delete(added, i, i+1)
 	}
-	fresh, err := h.unlock(c, added)
+	fresh, err := h.unlock(ctx, c, added)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ import (
 	"quorate/internal/base/room"
 	"quorate/internal/base/store"
 	"quorate/internal/chain"
+	"quorate/internal/chain/btc/rpc"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/crypto/ecdsa"
@@ -51,6 +52,7 @@ type host struct {
 	room       *room.Gauge
 	backupLow  atomic.Bool
 	ledgers    map[string]ledger.Node
+	bitcoin    rpc.Pool
 	groups     table
 	poller     *poller
 	identities tlsid.Keyring
@@ -89,8 +91,10 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 	}
 	h := &host{config: c, directory: c.Directory, sink: sink, log: sink.Logger(c.LogLevel, c.LogJSON), lock: c.Lock(), ledgers: map[string]ledger.Node{}, ended: make(chan struct{}, 1)}
 	// All that an operator can get wrong fails here, before any group has started.
-	first, err := h.unlock(c, c.Seats)
-	if err != nil {
+	first, err := h.unlock(ctx, c, c.Seats)
+	if errors.Is(err, errStopped) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if h.files, err = divideFiles(c); err != nil {
@@ -144,7 +148,7 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 		case <-reminder:
 			h.warnOfCertificates()
 		case <-hangup:
-			if err := h.reload(configFile, data); err != nil {
+			if err := h.reload(ctx, configFile, data); err != nil {
 				h.log.Error("reload refused; nothing changed", "error", err)
 			}
 		}
@@ -170,10 +174,10 @@ func (h *host) ledgerCalls(c *config.Config) int {
 	return max(1, h.files.LedgerCalls/max(1, len(nodes)))
 }
 
-// ledger returns a seat's client of its node. Groups on the simulated ledger share theirs.
+// ledger returns a seat's client of its node. Groups on the simulated ledger share theirs, and those on Bitcoin its connections.
 func (h *host) ledger(seat config.Seat) (ledger.Node, error) {
 	if seat.Charter.OnBitcoin() {
-		node, err := chain.ForSigner(seat.Charter, seat.Bitcoin, h.config.Data)
+		node, err := chain.ForSigner(seat.Charter, seat.Bitcoin, &h.bitcoin, h.config.Data)
 		return withHolderMarks(node, h.config.Data, seat), err
 	}
 	id := seat.Ledger.Address + " " + string(seat.Ledger.Key)

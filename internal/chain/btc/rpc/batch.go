@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -102,13 +103,24 @@ func (c *Client) exchange(ctx context.Context, method string, calls [][]byte, fi
 	case len(answers) != len(calls):
 		return nil, perhapsTooLarge{c.noAnswer(fmt.Sprintf("%d answers to %d calls", len(answers), len(calls)))}
 	}
+	slices.SortFunc(answers, func(a, b btcjson.Response) int { return cmp.Compare(numberOf(a), numberOf(b)) }) // JSON-RPC allows any order
 	for i, a := range answers {
-		if a.ID == nil || *a.ID != any(float64(first+i)) {
-			return nil, c.noAnswer("the answers are out of order")
+		if numberOf(a) != float64(first+i) {
+			return nil, c.noAnswer("the answers' ids are not those of the calls")
 		}
 		if a.Error != nil && a.Error.Code == btcjson.ErrRPCInWarmup {
 			return nil, c.noAnswer(a.Error.Message)
 		}
 	}
 	return answers, nil
+}
+
+// numberOf returns an answer's id, or -1 if that is no number.
+func numberOf(a btcjson.Response) float64 {
+	if a.ID != nil {
+		if number, ok := (*a.ID).(float64); ok {
+			return number
+		}
+	}
+	return -1
 }

@@ -4,6 +4,7 @@
 // context, sends one call at a time, retries by itself, and keeps a replaced cookie for 30 seconds.
 //
 // batch.go keeps each post within a size that the node and its proxy take, and post.go gives one up only when it falls silent.
+// pool.go bounds the connections.
 //
 // An error is a *btcjson.RPCError if the node refused the call. Any other wraps [ledger.ErrNoAnswer], or
 // [ledger.ErrUnfit] if the operator has to mend something.
@@ -13,34 +14,22 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net/http"
 
 	"quorate/internal/core/ledger"
 )
 
-const maxConnections = 4 // btcd takes ten clients in all
-
 // Client is a client of one node. It may be called concurrently.
 type Client struct {
 	endpoint Endpoint
-	http     *http.Client
-	turns    chan struct{} // holds one for each post under way
-	peers    recentPeers
+	*line
+	turns chan struct{} // holds one for each of its posts that is under way, or waits for the line
+	peers recentPeers
 }
 
-// New returns a client, which connects at its first call.
-func New(e Endpoint) (*Client, error) {
-	if err := e.Check(); err != nil {
-		return nil, err
-	}
-	config, err := e.tlsConfig()
-	return &Client{endpoint: e, turns: make(chan struct{}, maxConnections), http: &http.Client{
-		Transport:     &http.Transport{TLSClientConfig: config, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}, err
-}
+// New returns a client with connections of its own. It connects at its first call.
+func New(e Endpoint) (*Client, error) { return new(Pool).Client(e) }
 
-// Close drops the connections that no call is using.
+// Close drops the connections that no call is using. A pool's other clients make new ones.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // Unfit returns a [ledger.ErrUnfit] that names the node, and then says what is wrong with it.

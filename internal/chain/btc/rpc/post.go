@@ -35,11 +35,13 @@ func (c *Client) post(ctx context.Context, body []byte, limit int64) (status int
 }
 
 func (c *Client) postOnce(ctx context.Context, body []byte, limit int64) (status int, answer []byte, err error) {
-	select { // here and not in the transport, where the wait behind slow answers would pass for silence
-	case c.turns <- struct{}{}:
-		defer func() { <-c.turns }()
-	case <-ctx.Done():
-		return 0, nil, c.noAnswer(context.Cause(ctx))
+	for _, places := range [...]chan struct{}{c.turns, c.busy} {
+		select { // here and not in the transport, where the wait behind slow answers would pass for silence
+		case places <- struct{}{}:
+			defer func() { <-places }()
+		case <-ctx.Done():
+			return 0, nil, c.noAnswer(context.Cause(ctx))
+		}
 	}
 	ctx, watch, stop := idle.Limit(ctx, silence, errSilent)
 	defer stop()

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,7 +69,7 @@ func TestCallsOverASlowLinkTakeAsLongAsTheyNeed(t *testing.T) {
 			return http.StatusOK, &trickle{strings.NewReader(seven), r.Context(), 1000}, err
 		})
 		var calls sync.WaitGroup
-		for range 2 * maxConnections {
+		for range 2 * maxPosts {
 			calls.Go(func() {
 				if err := c.Call(t.Context(), nil, "getblockcount"); err != nil {
 					t.Error(err)
@@ -149,4 +150,35 @@ func TestABatchIsSplitUntilItPasses(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneClientsSlowCallsLeaveAPoolsConnectionsToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pool Pool
+		var posts sync.WaitGroup
+		var open atomic.Int32
+		own := over(t, func(r *http.Request) (int, io.Reader, error) {
+			open.Add(1)
+			<-r.Context().Done()
+			return 0, nil, r.Context().Err()
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		for _, want := range []int32{maxPosts, maxConnections, maxConnections} {
+			c, err := pool.Client(own.endpoint)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if open.Load() == 0 {
+				c.http.Transport = own.http.Transport
+			}
+			for range 2 * maxConnections {
+				posts.Go(func() { _ = c.Call(ctx, nil, "slow") }) // it is cancelled
+			}
+			if synctest.Wait(); open.Load() != want {
+				t.Errorf("%d posts are under way, not %d", open.Load(), want)
+			}
+		}
+		cancel()
+		posts.Wait()
+	})
 }
