@@ -602,6 +602,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Health called a quick disk slow](a-quick-disk-on-a-full-core.md)
 - [Health counted requests as unfunded that lacked only volume](exempt-requests-counted-as-unfunded.md)
 - [One rejection was blamed on many transactions](a-rejection-blamed-on-others.md)
+- [The page left out money, and offered old addresses](the-page-misled.md)
 
 ## Set-up, processes and fleets
 

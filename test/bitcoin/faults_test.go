@@ -43,13 +43,18 @@ func TestCommandsAndThePageWork(t *testing.T) {
 	has(w.run("status", "a-0"), "confirmed", txid)
 	has(w.as(3, "audit"), "15 confirmed", "The audit passed")
 	w.run("health")
+	has(w.page(), w.Charter.Address())
+}
+
+// page returns the first signer's status page.
+func (w *world) page() string {
 	token, err := os.ReadFile(w.File(0, "data/admin.token"))
 	w.must(err)
 	answer, err := http.Get(strings.Replace(w.Pages[0], "//", "//:"+strings.TrimSpace(string(token))+"@", 1))
 	w.must(err)
 	page, err := io.ReadAll(answer.Body)
 	w.must(errors.Join(err, answer.Body.Close()))
-	has(string(page), w.Charter.Address())
+	return string(page)
 }
 
 func TestADeepReorganisationHaltsWithBothHashes(t *testing.T) {

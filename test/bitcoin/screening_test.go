@@ -20,6 +20,7 @@ func TestAFrozenDepositGoesBackThroughAReorganisationAndAnotherIsReleased(t *tes
 	w.must(err)
 	w.deposit(wire.NewTxOut(coin, w.Script(0, 42)), wire.NewTxOut(2*coin, w.Script(0, 43)))
 	w.prints("in 2 deposits", "balance")
+	require.Contains(t, w.page(), "BTC lie in 2 frozen deposits")
 	list, err := w.Client.Screened(w.ctx, 0, 0)
 	w.must(err)
 	tainted, clean := list.Screened[0], list.Screened[1]

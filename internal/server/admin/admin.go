@@ -125,7 +125,9 @@ func (s status) Reasons() (reasons []string) {
 		reasons = append(reasons, "signing alarm: "+s.SigningAlarm)
 	}
 	for _, stall := range s.Stalls {
-		reasons = append(reasons, stall.Reason)
+		if stall.Reason != s.Detail {
+			reasons = append(reasons, stall.Reason)
+		}
 	}
 	for _, lack := range s.Lacks {
 		reason := fmt.Sprintf("in treasury %d, %s", lack.Lowest, lack.Reason)

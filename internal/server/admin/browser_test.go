@@ -25,7 +25,7 @@ func newBrowser(t *testing.T) context.Context {
 			continue
 		}
 		options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
-			chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+			chromedp.Flag("disable-quic", true), chromedp.IgnoreCertErrors, chromedp.Flag("disable-component-update", true),
 			chromedp.Flag("no-sandbox", os.Geteuid() == 0)) // it won't start as root otherwise
 		ctx, expire := context.WithTimeout(context.Background(), 2*time.Minute)
 		ctx, stop := chromedp.NewExecAllocator(ctx, options...)

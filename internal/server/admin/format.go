@@ -14,7 +14,7 @@ import (
 
 // formats are the functions of page.html. Ids never pass through one: they are text.
 var formats = template.FuncMap{
-	"count": count, "btc": btc, "rate": rate, "wait": wait, "size": size,
+	"count": count, "btc": btc, "rate": rate, "wait": wait, "period": period, "several": several, "size": size,
 	"first":     func(n int, list []string) []string { return list[:min(n, len(list))] },
 	"address":   bitcoin.FormatAddress,
 	"hasTx":     func(r request.Record) bool { return r.TxID != bitcoin.TxID{} },
@@ -43,6 +43,19 @@ func count(n any) string {
 		text = text[:i] + "," + text[i:]
 	}
 	return text
+}
+
+// several writes a number of things.
+func several(n any, thing string) string {
+	if count(n) != "1" {
+		thing += "s"
+	}
+	return count(n) + " " + thing
+}
+
+// period writes a policy's duration as an operator would type it: 24h, and not 24h0m0s.
+func period(d time.Duration) string {
+	return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(d.String())
 }
 
 // btc writes an amount exactly.

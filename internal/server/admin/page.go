@@ -94,7 +94,8 @@ func (p *page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		data.NoSuchTreasury, code = true, http.StatusNotFound
 	} else if g != nil {
 		g.Lookup = lookup{Requester: query.Get("requester"), ID: query.Get("id")}
-		g.ask(r.Context())
+		listed, _ := request.ParseTreasury(cmp.Or(query.Get("list"), query.Get("treasury")))
+		g.ask(r.Context(), listed)
 	}
 	var html bytes.Buffer
 	if err := pageTemplate.Execute(&html, data); err != nil {
@@ -119,8 +120,8 @@ func newGroupRow(s status, rates []float64) groupRow {
 
 var errNotReady = errors.New("this signer is not ready, so its answer could be out of date")
 
-// ask fills in what the signer answers only in agreement with its group.
-func (g *groupDetail) ask(ctx context.Context) {
+// ask fills in what the signer answers only in agreement with its group. The list of treasuries is the part that holds listed.
+func (g *groupDetail) ask(ctx context.Context, listed uint32) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	defer g.narrowHealth(ctx)
@@ -130,14 +131,13 @@ func (g *groupDetail) ask(ctx context.Context) {
 	}
 	read, n := make(chan treasuryPage, 1), g.Shown.Number // the read may still run after View has given up
 	g.ReadError = g.Signer.View(ctx, func(t *plan.View) error {
-		p, err := readTreasuries(t, n)
+		p, err := readTreasuries(t, n, listed)
 		read <- p
 		return err
 	})
 	if g.ReadError == nil {
 		g.Others = <-read
-		row := &g.Others.Rows[n%pageRows]
-		g.Shown.Rules, g.Shown.Summary = row.Rules, &row.Summary
+		g.confirm(g.Others.shown)
 	} else {
 		g.Health = g.Signer.Health() // the first reading is older than whatever went wrong
 	}

@@ -14,7 +14,7 @@ import (
 type shown struct {
 	Number  uint32
 	Name    string            // as --treasury takes it
-	Address string            // empty unless the signer knows that the treasury exists
+	Address string            // empty unless the group has answered, and the treasury is open
 	Summary *treasury.Summary // nil if the signer has none at hand
 	Rules   treasury.Rules    // zero unless the group has answered
 }
@@ -32,13 +32,20 @@ func (g *groupDetail) choose(number string) bool {
 	if g.Signer == nil {
 		return true
 	}
-	if g.Charter = g.Signer.Charter(); exists {
-		g.Shown.Address = g.Signer.Committee().Wallet().Of(n, false).Address()
-	}
+	g.Charter = g.Signer.Charter()
 	if n == 0 && g.HasTreasury() {
 		g.Shown.Summary = new(g.Summary)
 	}
 	return true
+}
+
+// confirm takes what the group has answered. Only then is there an address to show: a signer that is cut off may have
+// missed a new wallet, or the treasury's end.
+func (g *groupDetail) confirm(row treasuryRow) {
+	g.Shown.Rules, g.Shown.Summary = row.Rules, &row.Summary
+	if !row.Rules.Closed {
+		g.Shown.Address = g.Signer.Committee().Wallet().Of(row.Number, false).Address()
+	}
 }
 
 // OneOfSeveral reports whether the page must say which treasury it means.
@@ -48,7 +55,7 @@ func (g *groupDetail) OneOfSeveral() bool { return g.Shown.Number > 0 || g.Overv
 func (g *groupDetail) narrowHealth(ctx context.Context) {
 	n := g.Shown.Number
 	g.Health = g.Of(n, func() (own []replica.Stall) {
-		if g.Ready {
+		if g.HasTreasury() {
 			own, _ = g.Signer.TreasuryStalls(ctx, n) // the read of the rules fails too, and says why
 		}
 		for _, lack := range g.Lacks {

@@ -23,7 +23,8 @@ func TestManyTreasuriesAddNoSeriesAndAreShownInPages(t *testing.T) {
 	f.Change(charter.Change{Action: charter.Pause, Treasury: 21})
 	w := request.NewWithdrawal(bitcoin.Regtest, "order", apitest.Address(1), 1000)
 	w.Treasury = 27
-	expect(t, h, "/?treasury=27", http.StatusOK, "Balance and pool of treasury 27", "1.23456789", "custodian", "treasury=39#", "treasury=40#treasuries")
+	expect(t, h, "/?treasury=27", http.StatusOK, "Balance and pool of treasury 27", "1.23456789", "custodian", "treasury=39#", "treasury=27&amp;list=40#treasuries")
+	expect(t, h, "/?treasury=27&list=40", http.StatusOK, "Balance and pool of treasury 27", "1.23456789", "treasury=50#", "list=20#")
 	_, err := f.Submit(t.Context(), &request.Batch{Key: [32]byte(policy.Requesters[0].Key), Items: []request.Withdrawal{w}})
 	check(t, err)
 

@@ -129,13 +129,13 @@ func TestThePageKeepsUpWhileItIsInUse(t *testing.T) {
 	}
 
 	check(t, chromedp.Do(browser, chromedp.EmulateViewport(390, 800), chromedp.Navigate(server.URL+"?group=a"), chromedp.SendKeys(chromedp.CSS("[name=id]"), "half")))
-	holds(`getSelection().selectAllChildren(document.querySelector("#live code"));
+	holds(`getSelection().selectAllChildren(document.querySelector("#signers .name"));
 		(document.querySelector(".scroll").scrollLeft = 40) === document.querySelector(".scroll").scrollLeft`)
 	f.become(hearingFour("no-quorum"))
 	groups.Store(&[]Group{{Name: "a", Signer: f}, {Name: "b"}})
 	shows(t, browser, "h1", "no-quorum")
 	shows(t, browser, "nav", "All 2 groups")
-	holds(`getSelection().toString() === "` + f.Charter().Address() + `"`)
+	holds(`getSelection().toString() === "` + f.Charter().Members[0].Name + `"`)
 	holds(`document.querySelector(".scroll").scrollLeft === 40`)
 	holds(`document.querySelector("[name=id]").value === "half"`)
 

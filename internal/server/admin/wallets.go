@@ -1,6 +1,10 @@
 package admin
 
-import "quorate/internal/core/treasury"
+import (
+	"slices"
+
+	"quorate/internal/core/treasury"
+)
 
 // walletStatus is who can sign for one of a group's wallets, and what lies in it.
 type walletStatus struct {
@@ -10,6 +14,11 @@ type walletStatus struct {
 	Holders, Exposed int
 	Keyless          []string          // the members that can't sign for it
 	Funds            *treasury.Holding // nil while the signer has no figure
+}
+
+// WalletStalled reports whether payments must do without an open wallet's coins.
+func (s status) WalletStalled() bool {
+	return s.Ready && slices.ContainsFunc(s.Wallets(), func(w walletStatus) bool { return w.Stalled && (w.Funds == nil || w.Funds.Coins > 0) })
 }
 
 // Wallets returns all that the group has had, by number.

@@ -10,7 +10,10 @@ async function refresh() {
   });
   if (!response.ok) throw new Error(response.statusText, {cause: `${response.status}: ${(await response.text()).slice(0, 200)}`});
   const fresh = new DOMParser().parseFromString(await response.text(), "text/html");
+  // Whatever comes or goes above it, the field in use stays where it is on the screen.
+  const field = document.querySelector("input:focus"), top = field?.getBoundingClientRect().top;
   for (const part of ["nav", "main"]) update(document.querySelector(part), fresh.querySelector(part));
+  if (field?.isConnected) scrollBy(0, field.getBoundingClientRect().top - top);
   freshAt = Date.now();
 }
 
