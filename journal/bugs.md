@@ -88,6 +88,8 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [The list of screened deposits hung beside releases](list-hung-beside-releases.md)
 - [Webhooks about unconfirmed deposits stopped with many treasuries](poll-outlasted-its-time.md)
 - [Three alerts missed an outage, or invented one](alerts-that-missed.md)
+- [One open post stopped every treasury's webhooks](an-open-post-stopped-the-stream.md)
+- [The gateway ignored `wait` for approvals and bumps](the-gateway-ignored-wait.md)
 
 ## Bitcoin
 

@@ -156,20 +156,29 @@ func TestNoNoticeFollowsItsDepositsCredit(t *testing.T) {
 
 func TestACreditWaitsOnlyForAnOpenPostAboutItsOwnDeposit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := newHerald(&Webhook{}, ofFrozen)
+		f := feed{Webhook: &Webhook{}, news: make(chan struct{}, 1)}
+		f.queues.reset(progress{}, 0)
+		h := newHerald(f.Webhook, ofFrozen)
 		ended, err := h.begin("a:0")
 		require.NoError(t, err)
-		h.yield(&client.Deposit{TxID: "b"})
-		var yielded atomic.Bool
-		go func() {
-			h.yield(&client.Deposit{TxID: "a"})
-			yielded.Store(true)
-		}()
+		for i, d := range []client.Deposit{{TxID: "b"}, {TxID: "a"}, {TxID: "later"}, {TxID: "another treasury's", Treasury: 1}} {
+			e := client.NumberedEvent{Sequence: uint64(i + 1)}
+			e.Deposit = &d
+			f.queues.push(f.message(e))
+		}
+		turn := func() (sequences []uint64) {
+			for _, e := range f.queues.turn(leastTurn) {
+				sequences = append(sequences, e.Sequence)
+			}
+			return sequences
+		}
 		synctest.Wait()
-		require.False(t, yielded.Load())
+		require.Equal(t, []uint64{1, 4}, turn())
+		require.Empty(t, f.news)
 		close(ended)
 		synctest.Wait()
-		require.True(t, yielded.Load())
+		require.Len(t, f.news, 1)
+		require.Equal(t, []uint64{1, 2, 3, 4}, turn())
 
 		require.ErrorIs(t, h.post(t.Context(), "b:0", "id", nil), errCredited)
 		for i := range uint32(maxCredited) {

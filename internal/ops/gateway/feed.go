@@ -49,18 +49,31 @@ func (f feed) listen(ctx context.Context, s subject, after uint64, each func(cli
 // read wakes the poster only at cursors, so that events which came together share a batch.
 func (f feed) read(ctx context.Context, after uint64) error {
 	return f.listen(ctx, ofStream, after, func(e client.NumberedEvent) error {
-		if e.Deposit != nil {
-			for _, h := range f.heralds {
-				h.yield(e.Deposit)
-			}
-		}
 		if e.Cursor == nil {
-			return f.queues.add(ctx, messageOf(f.prefix, e), f.wake)
+			return f.queues.add(ctx, f.message(e), f.wake)
 		}
 		f.queues.reach(*e.Cursor)
 		f.wake()
 		return nil
 	})
+}
+
+// message has a credit wait for the open posts about its deposit. It does so in its treasury's queue, so no other treasury waits.
+func (f feed) message(e client.NumberedEvent) message {
+	m := messageOf(f.prefix, e)
+	if e.Deposit == nil {
+		return m
+	}
+	for _, h := range f.heralds {
+		if ended := h.yield(e.Deposit); ended != nil {
+			m.after = append(m.after, ended)
+			go func() {
+				<-ended // within a post's timeout
+				f.wake()
+			}()
+		}
+	}
+	return m
 }
 
 var errRefilled = errors.New("the queue is refilled")
@@ -74,7 +87,7 @@ func (f feed) refill(ctx context.Context) error {
 		err = f.listen(ctx, ofRefill, after, func(e client.NumberedEvent) error {
 			var more bool
 			if e.Cursor == nil {
-				more = f.queues.refill(treasury, e.Sequence, new(messageOf(f.prefix, e)))
+				more = f.queues.refill(treasury, e.Sequence, new(f.message(e)))
 			} else {
 				more = f.queues.refill(treasury, *e.Cursor, nil)
 			}

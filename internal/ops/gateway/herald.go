@@ -13,7 +13,7 @@ import (
 // A herald posts one kind of polled webhook, in passes: it reads the group, and then posts what it has found. A deposit may
 // be credited in between. Its credit must be the last word, so the herald keeps this invariant:
 //
-//	Once the stream has brought a deposit's credit, no post about that deposit is open, and none begins.
+//	Once the stream has brought a deposit's credit, no post about that deposit begins. The credit waits for one that is open.
 //
 // A credit from before the pass shows in what the pass reads. The herald remembers the later ones.
 type herald struct {
@@ -80,18 +80,18 @@ func (h *herald) begin(outpoint string) (ended chan struct{}, _ error) {
 	return h.ended, nil
 }
 
-// yield returns once a deposit's credit may be posted.
-func (h *herald) yield(d *client.Deposit) {
+// yield takes a deposit's credit. It returns the end of the latest post if that was about this deposit, or else nil.
+func (h *herald) yield(d *client.Deposit) <-chan struct{} {
 	outpoint := outpointOf(d.TxID, d.Index)
 	h.mu.Lock()
+	defer h.mu.Unlock()
 	if len(h.credited) == maxCredited {
 		h.credited = nil
 	} else if h.credited != nil {
 		h.credited[outpoint] = true
 	}
-	open, ended := h.open, h.ended
-	h.mu.Unlock()
-	if open == outpoint {
-		<-ended // within a post's timeout
+	if h.open != outpoint {
+		return nil
 	}
+	return h.ended
 }

@@ -156,12 +156,16 @@ func (q *queues) refill(treasury uint32, at uint64, m *message) (more bool) {
 	return len(q.events[treasury]) < maxQueue
 }
 
-// turn returns each queue's first events, in the group's order. They stay there until they are taken.
+// turn returns each queue's first events, up to one that is held, in the group's order. They stay there until they are taken.
 func (q *queues) turn(each int) (events []event) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, queue := range q.events {
-		events = append(events, queue[:min(each, len(queue))]...)
+		first := queue[:min(each, len(queue))]
+		if i := slices.IndexFunc(first, event.held); i >= 0 {
+			first = first[:i]
+		}
+		events = append(events, first...)
 	}
 	slices.SortFunc(events, func(a, b event) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return events

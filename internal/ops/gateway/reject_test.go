@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/ed25519"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,24 @@ func TestARejectionReachesTheBackEndAsACancelWithItsTrueReason(t *testing.T) {
 	webhook := b.await(2)[1]
 	require.Equal(t, "withdrawal.refused", b.parse(webhook).Type)
 	require.Contains(t, webhook, `"rejections":[{"by":"desk","reason":"on a <list>"}]`)
+}
+
+func TestAnApprovalIsHeldUntilItsRequestHasTheStatusThatWasAsked(t *testing.T) {
+	w := newWorld(t)
+	p := w.group.Charter().Policy
+	p.Controls = charter.Controls{ReviewAbove: 10_000, Approvals: 1, Approvers: []charter.Approver{{Name: "desk", Key: desk.Public().(ed25519.PublicKey)}}}
+	w.adopt(0, &p)
+	shop := w.start(0)
+	yes := `,"approve":"` + shop.pay("withdrawals", "pending pending", item("late", 20_000), item("paid", 20_000))[0].Requester + `"`
+	w.key = desk
+	approver := w.start(0)
+	w.group.Hold(true)
+	var call sync.WaitGroup
+	defer call.Wait()
+	call.Go(func() {
+		approver.pay("withdrawals?wait=confirmed", "confirmed unknown:not_found", item("paid", 20_000, yes), item("typo", 20_000, yes))
+	})
+	w.eventually("it was approved", func() bool { return get[wire.Results](shop, "status?id=paid").Results[0].Status == client.Committed })
+	approver.pay("withdrawals?wait=committed", "committed", item("late", 20_000, yes))
+	w.group.Hold(false)
 }

@@ -77,7 +77,20 @@ type message struct {
 	Sequence uint64 `json:"sequence"` // a batch has its last event's
 	Data     any    `json:"data"`
 
-	treasury uint32 // of an event
+	treasury uint32            // of an event
+	after    []<-chan struct{} // the ends of the posts that it must follow: see [herald]
+}
+
+// held reports whether a post that it must follow is still open.
+func (m message) held() bool {
+	for _, ended := range m.after {
+		select {
+		case <-ended:
+		default:
+			return true
+		}
+	}
+	return false
 }
 
 // Webhook posts a client's events to one endpoint, in order within each treasury, and at least once.

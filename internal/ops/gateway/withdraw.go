@@ -37,6 +37,7 @@ func withdraw(c *call) error {
 		batch.Items[i].RetryIfShort = batch.Items[i].RetryIfShort || batch.RetryIfShort
 	}
 	results := c.submit(batch.Items, until)
+	c.awaitDecided(batch.Items, results, until)
 	// Off by default, since the call then also waits for a look-up, and webhooks have the figures anyway. Turn it on
 	// for a back end without webhooks. journal/gateway.md has the cost.
 	if itemize {
