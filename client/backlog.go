@@ -22,8 +22,8 @@ const (
 	// A call that has waited so long was made in an outage, and is part of its backlog however quiet its treasury is. One
 	// that is made as the group returns can wait for half of that.
 	staleAfter = 3 * time.Second
-	// A treasury with no more calls in the backlog is a quiet one.
-	fewCalls = 8
+	// quietShare is the most that a quiet treasury has of the rate of those around it. Among equals, none overtakes.
+	quietShare = 0.25
 )
 
 // stock is the calls of the backlog's batcher that have yet to join its queue. The book's lock guards it.
@@ -43,7 +43,7 @@ func (s *stock) add(c *call) {
 
 // refill adds whole treasuries to a queue that lacks a batch of some size, until it has a full one. They go in the order in which
 // they fell behind, which makes the longest wait the least. But quiet ones go ahead, with up to half of the calls.
-func (s *stock) refill(queue []*call, size int) []*call {
+func (s *stock) refill(now time.Time, queue []*call, size int) []*call {
 	if len(queue) >= size {
 		return queue
 	}
@@ -54,12 +54,13 @@ func (s *stock) refill(queue []*call, size int) []*call {
 		return calls
 	}
 	if s.credit >= 0 {
-		s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
-			if len(queue) < maxBatch && len(f.stocked) <= fewCalls {
-				s.credit -= take(f)
+		for _, q := range s.quiet(now) {
+			if len(queue) >= maxBatch {
+				break
 			}
-			return f.stocked == nil
-		})
+			s.credit -= take(q.flow)
+		}
+		s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool { return f.stocked == nil })
 		if len(queue) < maxBatch { // no quiet one waits, and they can't save up
 			s.credit = min(s.credit, 0)
 		}
@@ -70,6 +71,26 @@ func (s *stock) refill(queue []*call, size int) []*call {
 	}
 	gather(queue)
 	return queue
+}
+
+// rated is a treasury with the calls that it has made in a second, since it fell behind.
+type rated struct {
+	flow *flow
+	rate float64
+}
+
+// quiet returns the treasuries that call far less often than the average call's does, the quietest first. It goes by rates and
+// not by counts, so that no treasury becomes a busy one by waiting.
+func (s *stock) quiet(now time.Time) []rated {
+	all, average := make([]rated, len(s.flows)), 0.0
+	for i, f := range s.flows {
+		span := time.Second + now.Sub(f.stocked[0].queuedAt) // a first call says little
+		all[i] = rated{f, float64(f.unanswered) / span.Seconds()}
+		average += all[i].rate * float64(len(f.stocked)) / float64(s.calls)
+	}
+	all = slices.DeleteFunc(all, func(r rated) bool { return r.rate > quietShare*average })
+	slices.SortFunc(all, func(a, b rated) int { return cmp.Compare(a.rate, b.rate) })
+	return all
 }
 
 // gather puts each treasury's calls where its first is, in the order in which they were made. They may have fallen behind

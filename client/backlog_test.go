@@ -158,7 +158,7 @@ func TestATreasuryIsBehindUntilItIsAnsweredOrTheBacklogEnds(t *testing.T) {
 	old := next()
 	shared.push(now, old)
 	shared.fallBehind(old)
-	shared.backlog.stock.refill(nil, maxBatch)
+	shared.backlog.stock.refill(now, nil, maxBatch)
 	if next().batcher != shared {
 		t.Error("a call joins a backlog in which nothing waits")
 	}
@@ -228,14 +228,35 @@ func TestACallThatAnOutageHeldUpDoesNotCountAgainstASignerThatAnswersAgain(t *te
 	})
 }
 
+// stocked is a backlog's batcher with a clock, whose calls are answered as soon as they leave.
+type stocked struct {
+	batcher
+	now time.Time
+}
+
+func newStocked() *stocked { return &stocked{batcher{stock: new(stock)}, time.Now()} }
+
+func (s *stocked) add(c *call) {
+	c.batcher = &s.batcher
+	s.push(s.now, c)
+}
+
+func (s *stocked) refill(queue []*call, size int) []*call {
+	queue = s.stock.refill(s.now, queue, size)
+	for _, c := range queue {
+		c.await(false)
+	}
+	return queue
+}
+
 func TestACallThatFallsBehindLateGoesBeforeItsTreasurysQueuedOnes(t *testing.T) {
-	s, f := new(stock), new(flow)
+	s, f := newStocked(), new(flow)
 	early, late, other := &call{flow: f, serial: 1}, &call{flow: f, serial: 2}, &call{flow: new(flow), serial: 3}
 	s.add(late)
 	s.add(other)
 	queue := s.refill(nil, maxBatch)
 	s.add(early)
-	if queue = s.refill(queue, maxBatch); !slices.Equal(queue, []*call{early, late, other}) || s.calls != 0 {
+	if queue = s.refill(queue, maxBatch); !slices.Equal(queue, []*call{early, late, other}) || s.stock.calls != 0 {
 		t.Errorf("the early call is at %d, and the late one at %d", slices.Index(queue, early), slices.Index(queue, late))
 	}
 }
@@ -269,7 +290,7 @@ func TestTreasuriesThatFindNoLaneJoinTheBacklog(t *testing.T) {
 
 func TestQuietTreasuriesGetHalfOfABacklogBesideBusyOnes(t *testing.T) {
 	const busy, each, quiet = 6, 20 * maxBatch, 20 * maxBatch
-	s, quietOnes := new(stock), map[*flow]bool{}
+	s, quietOnes := newStocked(), map[*flow]bool{}
 	addBusy := func() {
 		for range busy / 2 {
 			f := new(flow)
@@ -300,7 +321,7 @@ func TestQuietTreasuriesGetHalfOfABacklogBesideBusyOnes(t *testing.T) {
 // When the newest and the shortest had two turns in three, the oldest calls waited three times as long as the backlog was.
 func TestInALastingBacklogNoTreasuryIsOvertakenAgainAndAgain(t *testing.T) {
 	const treasuries, each = 100, 100
-	s, sent, since := new(stock), 0, map[*flow]int{}
+	s, sent, since := newStocked(), 0, map[*flow]int{}
 	add := func(f *flow, calls int) {
 		since[f] = sent
 		for range calls {
@@ -323,6 +344,43 @@ func TestInALastingBacklogNoTreasuryIsOvertakenAgainAndAgain(t *testing.T) {
 		}
 		for f, calls := range taken {
 			add(f, calls)
+		}
+	}
+}
+
+// In a minute's overload, the group takes nothing for a while. A quiet treasury then has many calls waiting, and is quiet all the same.
+func TestNoTreasuryBecomesBusyByWaiting(t *testing.T) {
+	const tick, pausedFrom, pausedUntil = 100 * time.Millisecond, 20 * time.Second, 30 * time.Second
+	s, quiet := newStocked(), map[*flow]bool{}
+	flows, began := make([]*flow, 200), s.now
+	for i := range flows {
+		flows[i] = new(flow)
+		quiet[flows[i]] = i >= 100
+	}
+	var queue []*call
+	for n := range int(time.Minute / tick) {
+		elapsed := time.Duration(n) * tick
+		s.now = began.Add(elapsed)
+		for i, f := range flows {
+			calls := 10 // 100 a second, and 2 for the quiet
+			if quiet[f] {
+				calls = 1 - min((n+i)%5, 1)
+			}
+			for range calls {
+				s.add(&call{flow: f})
+			}
+		}
+		if elapsed >= pausedFrom && elapsed < pausedUntil {
+			continue
+		}
+		queue = s.refill(queue, maxBatch)[maxBatch:]
+		for _, f := range flows {
+			if !quiet[f] || len(f.stocked) == 0 || elapsed < pausedUntil+3*time.Second {
+				continue
+			}
+			if wait := s.now.Sub(f.stocked[0].queuedAt); wait > 3*time.Second {
+				t.Fatalf("after %v, a quiet treasury's call has waited %v", elapsed, wait)
+			}
 		}
 	}
 }

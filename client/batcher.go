@@ -172,7 +172,7 @@ func (c *Client) take(ctx context.Context, l *batcher, size int) (*batch, int) {
 		c.book.mu.Lock()
 		l.thin(now)
 		if l.stock != nil {
-			l.queue = l.stock.refill(l.queue, size)
+			l.queue = l.stock.refill(now, l.queue, size)
 		}
 		for len(l.queue) > 0 {
 			n := together(l.queue)
