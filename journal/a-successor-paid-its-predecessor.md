@@ -15,6 +15,6 @@
 
 **Cost.** Each voter of a successor gives a flag for a P2WSH address, unless its directory lists the earlier groups. Other addresses need none.
 
-**What stays.** With `--ended` and no folder, only the addresses in the charter are refused.
+**What stayed.** With `--ended` and no folder, only the addresses in the charter were refused. That was [mended later](an-ended-group-by-stale-files.md).
 
 **Test.** `close-wallet-of-successor.txtar`.

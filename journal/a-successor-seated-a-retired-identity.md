@@ -8,6 +8,6 @@
 
 **Fix.** `succession sweep` refuses a charter with such a member. After a salvage, the first resume refuses while one holds a seat, and replacing it is the way out.
 
-**What stays.** A salvage's move doesn't refuse: it may be racing a thief, and a later move must reach a successor whose charter can't change. A sweep knows only the identities that its own group has retired.
+**What stayed.** A salvage's move didn't refuse, and a sweep knew only the identities that its own group had retired. Both were [mended later](a-move-funded-a-retired-seat.md).
 
 **Test.** `TestNoSuccessorSeatsARetiredIdentity`.

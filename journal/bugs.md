@@ -532,6 +532,12 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A move gave the policy of the close to heirs that lack it](heirs-without-the-policy-of-the-close.md)
 - [A successor paid its predecessor's closed wallet](a-successor-paid-its-predecessor.md)
 - [A successor seated a retired identity](a-successor-seated-a-retired-identity.md)
+- [A retirement ruled out an ended group by stale files](an-ended-group-by-stale-files.md)
+- [A salvaged group's later wallet passed for a group that may sweep](a-later-wallet-passed-for-a-group.md)
+- [A move funded a retired seat, and a sweep forgot earlier retirements](a-move-funded-a-retired-seat.md)
+- [A move mislisted deposits if screening changed after the close](screening-changed-after-the-close.md)
+- [Frozen dust and written-off change kept a successor paused](leftovers-kept-a-successor-paused.md)
+- [An original folder that had missed a vote could not check a handover](an-older-original-could-not-check.md)
 - [`wallet close` took any objection for plan 7](any-objection-meant-plan-7.md)
 
 ## Upgrades and releases

@@ -64,6 +64,7 @@ Its exit code is 3 while the old addresses have coins that could still pay an un
 		},
 	}
 	f.bind(cmd)
+	cmd.Flags().StringVar(&f.newerChecks, checksFlag, ".", "`folder` with other operators' signed checks, if this data folder has missed a change of rules")
 	return cmd
 }
 
@@ -80,7 +81,7 @@ func readingFile(path string, read func(io.Reader) error) error {
 type remainsFlags struct {
 	stoppedSigner
 	foreign, requesters    []string
-	successor              string
+	successor, newerChecks string
 	homes                  []string // the scripts of the later groups
 	records                recordFlags
 	ledgerLost, fewFolders bool
@@ -281,6 +282,10 @@ func (f *remainsFlags) check(ctx context.Context, path string, e evidence) error
 		sum, err = salvage.Check(file, e.disk, e.paid, e.records)
 		return err
 	})
+	_, outdated := errors.AsType[salvage.OtherRules](verdict)
+	if outdated {
+		verdict = f.checkOutdated(verdict, e.disk, sum)
+	}
 	if verdict != nil && !errors.Is(verdict, salvage.ErrUnsettled) {
 		return verdict
 	}
@@ -289,10 +294,11 @@ func (f *remainsFlags) check(ctx context.Context, path string, e evidence) error
 		if err != nil {
 			return err
 		}
-		printFolderPolicy(e.disk.Policy(), behind)
+		printFolderPolicy(e.disk.Policy(), behind || outdated)
 	}
 	printSalvage(e, sum)
 	found := salvage.Found(e.disk, e.paid, sum, f.known)
+	found.Outdated = outdated
 	holdings, err := e.paid.NoteFunding(ctx, e.node, &found)
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/infile"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/ops/succession"
@@ -41,6 +42,19 @@ func (f *stoppedSigner) saveStatement(handover string, found *succession.Stateme
 		fmt.Fprintf(stdout, "signed    %s; give it to every operator of both groups\n", path)
 	}
 	return err
+}
+
+// checkOutdated returns a folder's objection to a handover's rules, unless other operators' checks prove the folder older.
+func (f *remainsFlags) checkOutdated(objection error, disk treasury.Remains, sum succession.Summary) error {
+	checks, err := readStatements(f.newerChecks, &charter.Charter{Network: f.seat.Charter.Network, Predecessor: sum.Predecessor}, f.config.Directory)
+	if err != nil {
+		return err
+	}
+	if err := checks.CheckNewer(disk.Epoch(), f.seat.Charter); err != nil {
+		return fmt.Errorf("%w.\nIf this folder is older than the handover, let the operators with newer folders check first, and name their files' folder with --%s: %w. "+
+			"If too few of those are left, check with --without-data, which takes a salvage with --few-folders", objection, checksFlag, err)
+	}
+	return nil
 }
 
 // statements is the signed checks in a folder.

@@ -18,6 +18,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/members"
 	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 	"quorate/internal/server/host"
@@ -29,6 +30,7 @@ type moveFlags struct {
 	dryRun  bool
 	checks  string
 	wallets []int
+	groups  knownGroups
 
 	screening salvage.Screening
 	original  bool // the data folder
@@ -51,14 +53,14 @@ until a move is confirmed, so if the old group has no coin, pay it one.
 
 Each treasury's coins go to the successor's treasury with the same number.
 MOVE_FILE.deposits.csv lists every deposit so far, for the back end. With screen_deposits it leaves out
-those that were not released. Each of them moves alone, and MOVE_FILE.frozen.csv lists them.
+those that were not released. They move apart from the others, and MOVE_FILE.frozen.csv lists them.
 If the successor has ended too, name a later group, and give the checks of each salvage in between.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return classify(f.run(cmd.Context(), args[0], args[1]))
+			return classify(f.run(cmd, args[0], args[1]))
 		},
 	}
-	f.bind(cmd)
+	f.bind(withPredecessorFlags(cmd))
 	cmd.Flags().StringVar(&f.checks, checksFlag, ".", checksUsage)
 	cmd.Flags().Int64Var(&f.rate, "fee-rate", 0, "`satoshis` a vbyte; every operator gives the same")
 	cmd.Flags().IntSliceVar(&f.wallets, "wallets", nil, "in a new file, take only the coins of the wallets with these `numbers`, if too few operators have keys of all")
@@ -67,8 +69,12 @@ If the successor has ended too, name a later group, and give the checks of each 
 	return cmd
 }
 
-func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
+func (f *moveFlags) run(cmd *cobra.Command, charterPath, path string) (err error) {
+	ctx := cmd.Context()
 	if err := f.load(); err != nil {
+		return err
+	}
+	if f.groups, err = readKnownGroups(cmd, f.config.Directory); err != nil {
 		return err
 	}
 	successor, err := charter.Load(charterPath)
@@ -126,7 +132,39 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err := checkTakesFunds(ctx, f.config.Directory, successor, charterPath); err != nil {
 		return err
 	}
+	if err := f.checkSeats(ctx, move, successor, charterPath); err != nil {
+		return err
+	}
 	return f.sign(ctx, nodes.own, move, successor, path)
+}
+
+// checkSeats fails while a member of the successor has an identity that this group, or another before the successor, has retired.
+// It goes by the present members, since a successor that has some of the funds can't be founded again.
+func (f *moveFlags) checkSeats(ctx context.Context, move *salvage.Move, successor *charter.Charter, charterPath string) error {
+	if move.Complete() {
+		return nil
+	}
+	heir, err := findSuccessor(f.config.Directory, successor, charterPath)
+	if err != nil {
+		return err
+	}
+	f.groups.add(f.seat.Treasury)
+	if theirs, err := directoryBeside(charterPath); err == nil { // it lists the groups that the resume asks about
+		f.groups.add(theirs.Treasuries...)
+	}
+	f.groups.ended = append(f.groups.ended, f.seat.Charter.Address())
+	earlier, err := f.groups.lastMembersBefore(ctx, successor)
+	if err != nil || !slices.ContainsFunc(earlier, (*charter.Committee).HasRetired) {
+		return err
+	}
+	present, err := members.Present(ctx, heir, 0)
+	if err != nil {
+		return err
+	}
+	if err := succession.CheckSeats(earlier, present); err != nil {
+		return fmt.Errorf("nothing was signed, since in the successor %w. If it has no funds yet, you can found it again with new keys instead", err)
+	}
+	return nil
 }
 
 // keepFrozenApart follows the choice or the reading of the move's coins.
@@ -140,7 +178,7 @@ func (f *moveFlags) keepFrozenApart(ctx context.Context, node ledger.Node, move 
 
 // saveFrozen writes the list beside the move's file.
 func (f *moveFlags) saveFrozen(move *salvage.Move, beside string) error {
-	if !f.screening.Any() && f.screening.Uncleared() == 0 {
+	if !move.MayFreeze(&f.screening) && f.screening.Uncleared() == 0 {
 		return nil
 	}
 	path, count := beside+".frozen.csv", 0
@@ -154,6 +192,8 @@ func (f *moveFlags) saveFrozen(move *salvage.Move, beside string) error {
 	advice := "they were sent back, or may have been, so credit none that was"
 	if f.screening.Any() {
 		advice = "the successor freezes all that the move brings, so release the rows that say cleared"
+	} else if move.MayFreeze(&f.screening) {
+		advice = "credit none of those, and if the later group freezes a row that says cleared, release it"
 	}
 	_, err = fmt.Fprintf(stdout, "uncleared %d deposits, in %s; %s\n", count, path, advice)
 	return err

@@ -100,11 +100,12 @@ func sweepCommand() *cobra.Command {
 It first reads every request again, to check that the charter begins with them all, and asks the
 ledger whether the address is another group's. The successor's signers must answer too, so put their
 directory beside the charter. Compare the fingerprint with the successor's operators before you vote.
+If this group is itself a successor, name a folder of each earlier group with --predecessor.
 
 Each treasury's funds go to the successor's treasury with the same number, unless it is retired.`,
 		Args: cobra.ExactArgs(1), Annotations: map[string]string{groupByDefault: ""},
 	}
-	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
+	return approvalCommand(withPredecessorFlags(cmd), func(s session, now review.Rules, args []string) (charter.Change, error) {
 		successor, err := charter.Load(args[0])
 		if err != nil {
 			return charter.Change{}, err
@@ -121,6 +122,9 @@ Each treasury's funds go to the successor's treasury with the same number, unles
 		}
 		change := charter.Change{Action: charter.Sweep, Version: now.Version, Successor: successor.Address()}
 		err = checkSuccessor(cmd.Context(), s.atFirst(), successor)
+		if err == nil {
+			err = checkFounders(cmd, s, successor)
+		}
 		if err == nil && s.Number() == charter.Group {
 			change.Heir, err = successor.AsHeir(), checkGroupsHeir(cmd.Context(), s, successor)
 		}
@@ -133,6 +137,19 @@ Each treasury's funds go to the successor's treasury with the same number, unles
 		}
 		return change, err
 	})
+}
+
+// checkFounders fails if a successor has an identity that a group before this one has retired.
+func checkFounders(cmd *cobra.Command, s session, successor *charter.Charter) error {
+	known, err := s.knownGroups(cmd)
+	if err != nil {
+		return err
+	}
+	earlier, err := known.lastMembersBefore(cmd.Context(), s.Charter())
+	if err != nil {
+		return err
+	}
+	return succession.CheckFounders(earlier, successor)
 }
 
 func checkSuccessor(ctx context.Context, s session, successor *charter.Charter) error {

@@ -75,11 +75,15 @@ func checkFounded(ctx context.Context, listed *directory.Treasury, successor *ch
 	return nil
 }
 
+func directoryBeside(charterPath string) (*directory.Directory, error) {
+	return directory.Load(filepath.Join(filepath.Dir(charterPath), directory.FileName))
+}
+
 func findSuccessor(own *directory.Directory, successor *charter.Charter, path string) (*directory.Treasury, error) {
 	if listed, err := own.Find(successor.Address()); err == nil {
 		return listed, nil
 	}
-	theirs, err := directory.Load(filepath.Join(filepath.Dir(path), directory.FileName))
+	theirs, err := directoryBeside(path)
 	if err != nil {
 		return nil, err
 	}

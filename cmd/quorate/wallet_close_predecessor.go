@@ -5,10 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
-
-	"github.com/spf13/cobra"
 
 	"quorate/client"
 	"quorate/internal/core/ledger"
@@ -19,15 +15,6 @@ import (
 // An earlier group sweeps whatever reaches its old addresses, for as long as its signers run. A predecessor's sweep goes to wallet 0
 // at first, and any other's may have been redirected there. The plan can't see another group. So each voter's command reads
 // the sweeps of each, or is told that it has ended.
-
-const predecessorFlag = "predecessor"
-
-// withPredecessorFlags gives the flags that name earlier groups to a command whose vote depends on those.
-func withPredecessorFlags(cmd *cobra.Command) *cobra.Command {
-	cmd.Flags().StringArray(predecessorFlag, nil, "a `folder` with an earlier group's directory, and to close a wallet one of its operators' keys; may be repeated")
-	cmd.Flags().StringSlice(endedFlag, nil, "the `address` of another group whose signers have stopped for good, and so are not asked")
-	return cmd
-}
 
 // A groupFolder is where a voter may find another group, and a key to read it with.
 type groupFolder struct {
@@ -46,17 +33,11 @@ func (v *vote) checkForebears(ctx context.Context, below int, watched ledger.Ext
 	if err != nil {
 		return err
 	}
-	var listed []*charter.Committee
-	for _, f := range folders {
-		for _, t := range f.listed.Treasuries {
-			listed = append(listed, t.Committee())
-		}
+	known, err := v.knownGroups(v.cmd)
+	if err != nil {
+		return err
 	}
-	ended, _ := v.cmd.Flags().GetStringSlice(endedFlag)
-	for _, address := range maySweep(c, listed) {
-		if slices.Contains(ended, address) {
-			continue
-		}
+	for _, address := range known.maySweep(c) {
 		theirs, err := v.readSweepsOf(ctx, address, folders)
 		if err != nil {
 			return fmt.Errorf("nothing was approved: the charter names %s among its predecessors, which may still sweep deposits to the wallets that would close, "+
@@ -75,33 +56,14 @@ func (v *vote) checkForebears(ctx context.Context, below int, watched ledger.Ext
 
 const redirectAdvice = "have its operators send each treasury's funds to a present address first, with 'quorate treasury retire --to'"
 
-// maySweep returns the addresses of the groups before c, except those that some charter shows to be salvaged.
-func maySweep(c *charter.Charter, listed []*charter.Committee) []string {
-	return slices.DeleteFunc(earlierGroups(c, listed), func(address string) bool {
-		salvaged := func(heir *charter.Charter) bool {
-			return heir.Predecessor.Salvage != "" && heir.Predecessor.Address == address
-		}
-		return salvaged(c) || slices.ContainsFunc(listed, func(members *charter.Committee) bool { return salvaged(members.Charter) })
-	})
-}
-
-// earlierGroups returns the addresses of the groups before c. A charter names their later wallets in the same list, and only
-// a listed committee tells those apart. One of release 0.5.0 names only its predecessor.
-func earlierGroups(c *charter.Charter, listed []*charter.Committee) (addresses []string) {
-	charters, ruledOut := map[string]*charter.Charter{c.Address(): c}, map[string]bool{}
-	for _, members := range listed {
-		charters[members.Charter.Address()] = members.Charter
-		for _, later := range members.Wallets()[1:] {
-			ruledOut[later.Address()] = true
+// maySweep returns the addresses of the groups before c, except those that have ended.
+func (k *knownGroups) maySweep(c *charter.Charter) (addresses []string) {
+	for _, g := range k.before(c) {
+		if !k.hasEnded(g.Address) {
+			addresses = append(addresses, g.Address)
 		}
 	}
-	addresses = strings.Fields(c.Predecessor.Lineage())
-	for i := 0; i < len(addresses); i++ {
-		if old := charters[addresses[i]]; old != nil && old.IsSuccessor() && !slices.Contains(addresses, old.Predecessor.Address) {
-			addresses = append(addresses, old.Predecessor.Address)
-		}
-	}
-	return slices.DeleteFunc(addresses, func(address string) bool { return ruledOut[address] })
+	return addresses
 }
 
 // groupFolders returns those that the voter has named, and then its own.
@@ -112,11 +74,7 @@ func (v *vote) groupFolders() (folders []groupFolder, err error) {
 	}
 	folders = append(folders, groupFolder{flags: v.treasuryFlags, key: v.key})
 	for i := range folders {
-		path, err := folders[i].flags.directoryFile()
-		if err != nil {
-			return nil, err
-		}
-		if folders[i].listed, err = directory.Load(path); err != nil {
+		if folders[i].listed, err = folders[i].flags.readDirectory(); err != nil {
 			return nil, err
 		}
 	}

@@ -262,8 +262,8 @@ func TestAMoveGoesByThePolicyOfTheCloseOnlyWhereTheHeirHasIt(t *testing.T) {
 		"a later group":         {1, charter.Predecessor{Address: "another", Earlier: own}, false},
 		"the salvage itself":    {1, w.Group.Charter.Predecessor, false},
 	} {
-		if got := must(w.Remains().Screens(c.treasury, &charter.Charter{Predecessor: c.from})); got != c.screens {
-			t.Errorf("%s: screens is %v", name, got)
+		if got, _, err := w.Remains().Screens(c.treasury, &charter.Charter{Predecessor: c.from}); err != nil || got != c.screens {
+			t.Errorf("%s: screens is %v, with the error %v", name, got, err)
 		}
 	}
 }

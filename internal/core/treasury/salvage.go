@@ -249,16 +249,21 @@ func (r Remains) EachScreenedOf(n uint32, each func(Screened)) (err error) {
 
 // Screens reports whether the last policy that the signer knew of a treasury has screen_deposits, or the one that a successor
 // has from the close. Only the further treasuries of the next group have that, and not after a salvage: see [Remains.Bequest].
-func (r Remains) Screens(n uint32, successor *charter.Charter) (_ bool, err error) {
+// It also reports whether the successor's treasury is known to have begun without the setting.
+func (r Remains) Screens(n uint32, successor *charter.Charter) (screens, heirUnscreened bool, err error) {
 	defer paged.Catch(&err)
-	from := successor.Predecessor
+	from, screens := successor.Predecessor, r.book(n).Policy().ScreenDeposits
 	if n > 0 && n < r.KnownTreasuries() && from.Salvage == "" && from.Address == r.t.charter.Address() {
-		if atClose, closed := r.t.peek(n).bequest(); closed && handover.ReadBequest(codec.NewReader(atClose.Content)).Policy.ScreenDeposits {
-			return true, nil
+		if atClose, closed := r.t.peek(n).bequest(); closed {
+			heirScreens := handover.ReadBequest(codec.NewReader(atClose.Content)).Policy.ScreenDeposits
+			return screens || heirScreens, !heirScreens, nil
 		}
 	}
-	return r.book(n).Policy().ScreenDeposits, nil
+	return screens, false, nil
 }
+
+// Epoch returns the last that the signer had applied. Epochs count on through all eras.
+func (r Remains) Epoch() uint64 { return r.t.group().epoch }
 
 // Position returns how far the signer had read the ledger.
 func (r Remains) Position() uint64 { return r.t.Position() }

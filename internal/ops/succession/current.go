@@ -29,7 +29,7 @@ func (c Current) CheckSettled(ctx context.Context) error {
 	if c.checkSpent(Holdings{books: c.books}) == nil {
 		return nil
 	}
-	h, err := ReadHoldings(ctx, c.old, c.script, c.books)
+	h, err := ReadHoldings(ctx, c.old, c.script, c.books, c.of.old)
 	return cmp.Or(err, c.checkSpent(h))
 }
 

@@ -16,14 +16,24 @@ import (
 const foundAgain = "export the handover and the policy with this release, and found the successor again with new keys"
 
 // checkNoneRetired is for a charter that has yet to get the funds.
-func checkNoneRetired(old *charter.Committee, successor *charter.Charter) error {
+func checkNoneRetired(old *charter.Committee, who string, successor *charter.Charter) error {
 	if name, ok := retiredMember(old, successor.Founding()); ok {
-		return fmt.Errorf("the successor's member %s has an identity that this group has retired, and it would vote there; "+
-			"found the successor again, with new keys for every member", name)
+		return fmt.Errorf("the successor's member %s has an identity that %s has retired, and it would vote there; "+
+			"found the successor again, with new keys for every member", name, who)
 	}
 	p := &successor.Policy
 	if old.WithoutRetired(p) != p {
-		return fmt.Errorf("the successor's policy lists an identity that this group has retired, and it would count there; %s", foundAgain)
+		return fmt.Errorf("the successor's policy lists an identity that %s has retired, and it would count there; %s", who, foundAgain)
+	}
+	return nil
+}
+
+// CheckFounders is what [Check] does about the closed group's retired identities, for those of the groups before that.
+func CheckFounders(earlier []*charter.Committee, successor *charter.Charter) error {
+	for _, old := range earlier {
+		if err := checkNoneRetired(old, "the earlier group "+old.Charter.Address(), successor); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -31,6 +31,10 @@ var StatementFile = outfile.StartingWith("a signed check", statementKind)
 type Statement struct {
 	Digest   [32]byte // of the handover
 	Original bool     // its folder held all that it ever acknowledged
+	// Epoch is the last that its folder had. It is 0 in a file of release 0.7.0 or earlier, which can't read any other.
+	Epoch uint64
+	// Outdated says that the folder has other rules than the handover, and that [Statements.CheckNewer] has shown it to be older.
+	Outdated bool
 
 	OnLedger bool         // the ledger had any history of the group
 	After    uint64       // the position at which the group's own history begins
@@ -65,13 +69,14 @@ type Checked struct {
 func (s Statement) Sign(committee *charter.Committee, own *keys.Signer) []byte {
 	if committee.Era() == 0 {
 		b := s.append([]byte(statementMagic), committee.Wallet().At(0), own.Wallet.Public())
+		b = s.appendAge(b)
 		signature := own.Wallet.SignNote(noteOf(b))
 		return append(b, signature[:]...)
 	}
 	identity := own.Identity.Public().(ed25519.PublicKey)
 	seat, _ := committee.Member(identity)
 	b := s.append([]byte(seatedMagic), committee.Wallet().At(0), seatKey(committee, max(seat, 0)))
-	b = append(codec.AppendBytes(b, committee.Chain()), identity...)
+	b = s.appendAge(append(codec.AppendBytes(b, committee.Chain()), identity...))
 	return append(b, ed25519.Sign(own.Identity, noteOf(b))...)
 }
 
@@ -90,6 +95,14 @@ func (s Statement) append(b []byte, group *bitcoin.Wallet, key bitcoin.PublicKey
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(late.Treasury)), late.Request)
 	}
 	return b
+}
+
+// appendAge comes last before the signature.
+func (s Statement) appendAge(b []byte) []byte {
+	if s.Epoch == 0 && !s.Outdated {
+		return b
+	}
+	return codec.AppendBool(binary.AppendUvarint(b, s.Epoch), s.Outdated)
 }
 
 func noteOf(content []byte) []byte {
@@ -125,6 +138,9 @@ func readStatement(file []byte) (s Statement, witness []byte, err error) {
 		s.seated = seated{r.Bytes(charter.MaxChainSize), r.Take(ed25519.PublicKeySize)}
 	}
 	var signature bitcoin.Signature // an identity's is as long
+	if r.Len() > len(signature) {
+		s.Epoch, s.Outdated = r.Uvarint(), r.Bool()
+	}
 	signed := file[:len(file)-r.Len()]
 	r.Fill(signature[:])
 	threshold, wallets, _ := bitcoin.ParseMultisig(witness)

@@ -75,9 +75,24 @@ func (ss *Statements) Add(file []byte) error {
 // Committee returns the salvaged group's last, as far as the reader's files and the checks tell. It may be nil.
 func (ss *Statements) Committee() *charter.Committee { return ss.old }
 
-// HasOriginalOf reports whether a member has signed one for its original folder, which then has the handover's rules.
+// HasOriginalOf reports whether a member has signed one for its original folder, and that has the handover's rules.
 func (ss *Statements) HasOriginalOf(own *keys.Signer) bool {
-	return slices.ContainsFunc(ss.all, func(s Statement) bool { return s.Original && s.isBy(own) })
+	return slices.ContainsFunc(ss.all, func(s Statement) bool { return s.Original && !s.Outdated && s.isBy(own) })
+}
+
+// CheckNewer fails unless so many members have checked the handover with original folders from after an epoch that one of them is
+// honest. A folder of that epoch may then pass over a difference in the rules: the group went on to those of the handover.
+func (ss *Statements) CheckNewer(epoch uint64, old *charter.Charter) error {
+	newer := map[bitcoin.PublicKey]bool{}
+	for _, s := range ss.all {
+		if s.Original && s.Epoch > epoch {
+			newer[s.key] = true
+		}
+	}
+	if len(newer) < old.WeakQuorum() {
+		return fmt.Errorf("it takes the checks of %d original folders from after epoch %d to show that this one is older, and there are %d", old.WeakQuorum(), epoch, len(newer))
+	}
+	return nil
 }
 
 // Enough fails unless enough members have signed.

@@ -181,7 +181,7 @@ func Check(ctx context.Context, g Closing, successor *charter.Charter, progress 
 		err = checkFirst(ctx, g, told, successor)
 	}
 	if err == nil {
-		err = checkNoneRetired(g.Committee(), successor)
+		err = checkNoneRetired(g.Committee(), "this group", successor)
 	}
 	if err != nil {
 		return s, err

@@ -50,25 +50,34 @@ func addTreasuries(disk treasury.Remains, paid *Payments, h handover.Header) {
 	}
 }
 
-// checkRules fails unless a handover has each treasury that the signer or the ledger show, with the
-// signer's requesters and rules. A signer that has lost its folder can speak only of their count.
-func checkRules(in *handover.Reader, disk treasury.Remains) error {
+// OtherRules is the only objection of a [Check] to a handover: some treasury's rules or requesters are not the folder's.
+// Either of the two may be the older. See [succession.Statements.CheckNewer].
+type OtherRules struct{ error }
+
+// checkRules fails unless a handover has each treasury that the signer or the ledger show. It returns the first difference
+// from the signer's requesters and rules apart. A signer that has lost its folder can speak only of their count.
+func checkRules(in *handover.Reader, disk treasury.Remains) (differs, _ error) {
 	switch count := max(in.Treasuries, 1); {
 	case count < disk.Treasuries():
-		return fmt.Errorf("the handover has %d treasuries, and the group had at least %d: salvage this folder", count, disk.Treasuries())
+		return nil, fmt.Errorf("the handover has %d treasuries, and the group had at least %d: salvage this folder", count, disk.Treasuries())
 	case disk.Lost():
-		return nil
+		return nil, nil
 	case count == 1:
-		return disk.CheckNames(0, in.Names, in.Requests)
+		return disk.CheckNames(0, in.Names, in.Requests), nil
 	}
-	return in.Bequests(func(n uint32, left *handover.Bequest) error { return checkBequest(in.Header, disk, n, left) })
+	err := in.Bequests(func(n uint32, left *handover.Bequest) error {
+		if err := checkBequest(in.Header, disk, n, left); err != nil && differs == nil {
+			differs = fmt.Errorf("treasury %d of the handover: %w", n, err)
+		}
+		return nil
+	})
+	return differs, err
 }
 
 func checkBequest(h handover.Header, disk treasury.Remains, n uint32, left *handover.Bequest) error {
 	if n >= disk.KnownTreasuries() {
 		if !left.Paused && (len(left.Policy.Requesters) > 0 || left.RetiredTo != "") {
-			return errors.New("this data folder is older than that treasury, so it can't vouch for its rules; check with --without-data, " +
-				"or if too few newer originals are left, salvage one of those with --few-folders, so that the treasury begins paused")
+			return errors.New("this data folder is older than that treasury, so it can't vouch for its rules")
 		}
 		return nil
 	}
@@ -78,8 +87,7 @@ func checkBequest(h handover.Header, disk treasury.Remains, n uint32, left *hand
 	}
 	own.Paused = own.Paused && (disk.KnownTreasuries() > 1 || own.RetiredTo != "") // an only treasury's pause is the group's, and a successor begins paused
 	if !bytes.Equal(own.Policy.Append(nil), left.Policy.Append(nil)) || own.RetiredTo != left.RetiredTo || own.Paused && !left.Paused {
-		return fmt.Errorf("it has other rules than this data folder, where they have the version %d; salvage this folder if it is the newer, "+
-			"and otherwise check with --without-data", version)
+		return fmt.Errorf("it has other rules than this data folder, where they have the version %d; salvage this folder if it is the newer", version)
 	}
 	return disk.CheckNames(n, left.Names, h.Requests)
 }

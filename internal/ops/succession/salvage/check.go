@@ -29,6 +29,7 @@ func (o Omitted) Error() string {
 
 // Check fails unless a handover begins with every request that the signer recorded, has every id of the
 // records, and its confirmed requests and unassigned payments are exactly the ledger's payments. It uses up paid.
+// The error is an [OtherRules] or [ErrUnsettled] only if it has no other objection.
 func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
 	in, err := handover.NewReader(file)
 	if err != nil {
@@ -50,6 +51,9 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 	if err == nil {
 		err = cmp.Or(c.checkResumed(in.Header), c.checkIDs(), c.checkTags(), c.checkUnassigned(in.Unassigned), c.checkRefusals())
 	}
+	if err == nil && c.differs != nil {
+		return s, OtherRules{c.differs}
+	}
 	for n, book := range paid.books {
 		if least := paid.unpaid[uint32(n)]; least > 0 && least <= book.Unspent {
 			return s, cmp.Or(err, ErrUnsettled)
@@ -60,7 +64,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 
 // Found returns what a [Check] that agreed has found, from its arguments and its summary. known is the addresses that were searched.
 func Found(disk treasury.Remains, paid *Payments, s succession.Summary, known ledger.Extent) succession.Statement {
-	found := succession.Statement{Digest: s.Digest, Original: disk.Original, OnLedger: paid.head > 0, After: disk.Charter().Opening.Position, Late: paid.lacked}
+	found := succession.Statement{Digest: s.Digest, Original: disk.Original, Epoch: disk.Epoch(), OnLedger: paid.head > 0, After: disk.Charter().Opening.Position, Late: paid.lacked}
 	found.InputFee = succession.LeastInputFee(disk.Charter().Wallet())
 	for _, tx := range paid.order {
 		if tx.excused {
@@ -78,8 +82,8 @@ func Found(disk treasury.Remains, paid *Payments, s succession.Summary, known le
 // NoteFunding completes what [Found] returned, and returns the holdings that it went by.
 func (p *Payments) NoteFunding(ctx context.Context, old succession.OldLedger, found *succession.Statement) (h succession.Holdings, err error) {
 	if len(p.unpaid) > 0 {
-		h, err = succession.ReadHoldings(ctx, old, []byte(p.homes[0][0]), p.books)
-		found.NoteFunding(h, p.undone, p.members.Open())
+		h, err = succession.ReadHoldings(ctx, old, []byte(p.homes[0][0]), p.books, p.members)
+		found.NoteFunding(h, p.undone)
 	}
 	return h, err
 }
@@ -89,6 +93,8 @@ type checker struct {
 	disk treasury.Remains
 	paid *Payments
 	sent heard
+
+	differs error // see [OtherRules]
 
 	missing  map[name]bool             // the forgotten ids that the handover has not shown so far
 	earlier  []handover.Payment        // what the signer inherited as unassigned
@@ -135,7 +141,8 @@ func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, reco
 	for _, forms := range sent.forgotten {
 		c.missing[nameOf(&forms[0])] = true
 	}
-	return c, checkRules(in, disk)
+	c.differs, err = checkRules(in, disk)
+	return c, err
 }
 
 func (c *checker) inherited(r *request.Record) bool {
@@ -189,8 +196,9 @@ func (c *checker) check(r *request.Record) (err error) {
 
 // checkResumed follows the last request. It fails if the handover calls an inherited id unpaid on the strength of a
 // resume that an original folder never saw, unless a payment, a treasury or a later original shows this folder to be behind.
+// Other rules pass only once such originals have shown that.
 func (c *checker) checkResumed(h handover.Header) error {
-	behind := len(c.added) > 0 || c.ahead && h.Salvage == charter.FromFolders || h.Treasuries > c.disk.KnownTreasuries()
+	behind := len(c.added) > 0 || c.ahead && h.Salvage == charter.FromFolders || h.Treasuries > c.disk.KnownTreasuries() || c.differs != nil
 	if c.disk.Original && h.Unproven < min(c.unproven, c.lastOpen) && !behind {
 		return errors.New("the handover takes the group for resumed, and neither this data folder nor a payment shows that; salvage this folder")
 	}

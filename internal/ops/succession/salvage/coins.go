@@ -71,17 +71,10 @@ func unspentElsewhere(ctx context.Context, node ledger.Node, present *bitcoin.Wa
 		for _, in := range tx.Inputs {
 			spent[in.Outpoint] = true
 		}
-		if t.Treasury == ledger.NoTreasury || t.Abandoned != nil { // all its outputs are deposits
-			return nil
-		}
-		own := homes[t.Treasury].Change(tx.Outputs)
-		for i, out := range tx.Outputs {
-			wallet := own.Wallet(out.Script)
-			if wallet < 0 || wallet == 0 && t.Treasury == 0 {
-				continue
+		for _, c := range succession.ChangeOf(t, tx, homes) {
+			if coin := (Coin{c, t.Treasury}); coin.place() != (bitcoin.Place{}) { // or the change of every payment would be kept
+				change = append(change, coin)
 			}
-			at := bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}
-			change = append(change, Coin{bitcoin.Coin{Outpoint: at, Address: bitcoin.Place{}.In(wallet).Index, Amount: out.Amount}, t.Treasury})
 		}
 		return nil
 	})

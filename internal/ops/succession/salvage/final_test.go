@@ -2,7 +2,10 @@ package salvage_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
@@ -10,7 +13,7 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
+	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -168,14 +171,37 @@ func TestAnIDThatNoResumeHasProvedUnpaidStaysAmbiguous(t *testing.T) {
 }
 
 func TestOriginalsFromBeforeAndAfterAResumeAndACreationAgreeOnAHandover(t *testing.T) {
-	knownbug.Expect(t, "neither handover passes: treasury 1 of the handover: this data folder is older than that treasury")
-	g := unresumed("open")
-	older := g.original()
-	g.enact(charter.Change{Action: charter.Resume})
-	g.grow(1)
-	atOlder, atNewer := g.checkAt(older, g.original(), nil), g.checkAt(g.original(), older, nil)
-	if atOlder != nil && atNewer != nil {
-		t.Errorf("neither handover passes: %v; %v", atOlder, atNewer)
+	for name, vote := range map[string]func(*group){
+		"a creation": func(g *group) { g.grow(1) },
+		"a new key": func(g *group) {
+			policy := *g.Rules().Policy
+			policy.Requesters = []charter.Requester{{Name: chartertest.RequesterName, Key: chartertest.Key("till").Public().(ed25519.PublicKey)}}
+			g.enact(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+		},
+	} {
+		g := unresumed("open")
+		older := g.original()
+		g.enact(charter.Change{Action: charter.Resume})
+		vote(g)
+		var file bytes.Buffer
+		sum := must(salvage.Write(&file, g.original(), g.payments(), from(nil)))
+		_, err := salvage.Check(&file, older, g.payments(), from(nil))
+		require.ErrorAs(t, err, new(salvage.OtherRules), name)
+
+		old := g.Group.Charter
+		checks := succession.NewStatements(&charter.Charter{Network: old.Network, Predecessor: sum.Predecessor}, g.Group.Committee)
+		sign := func(member int, disk treasury.Remains) {
+			require.NoError(t, checks.Add(salvage.Found(disk, g.payments(), sum, nil).Sign(g.Group.Committee, g.Group.Keys[member])))
+		}
+		sign(5, older)
+		sign(6, g.backup())
+		for member := range old.WeakQuorum() {
+			require.Error(t, checks.CheckNewer(older.Epoch(), old), "%s: %d may all lie", name, member)
+			sign(member, g.original())
+			sign(member, g.original())
+		}
+		require.NoError(t, checks.CheckNewer(older.Epoch(), old), name)
+		require.Error(t, checks.CheckNewer(g.original().Epoch(), old), "%s: nothing overrules the newest folder", name)
 	}
 }
 

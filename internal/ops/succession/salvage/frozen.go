@@ -4,14 +4,12 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/codec"
 	"quorate/internal/base/outfile"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
@@ -26,8 +24,7 @@ import (
 //  3. One that the folder shows to have been frozen is uncleared, and so is one that may have gone back, by the ledger.
 //  4. Any other, such as one that came while the group was dead, is uncleared if its treasury screens deposits.
 //
-// Such a coin can't stay behind, since old coins keep the successor from resuming. So it moves in a transaction of its own,
-// and the successor freezes whatever a move brings.
+// Such a coin can't stay behind, since old coins keep the successor from resuming. apart.go says how it moves.
 
 // Screening is what one signer knows of that. The zero value is for a group that screens nothing.
 type Screening struct {
@@ -36,6 +33,8 @@ type Screening struct {
 	cleared   map[bitcoin.Outpoint]bool // has the coins with a record
 	uncleared []unclearedCoin
 	apart     map[bitcoin.Outpoint]bool
+
+	heirUnscreened map[uint32]bool // the treasuries whose heirs began with a policy of the close that doesn't screen
 }
 
 type unclearedCoin struct {
@@ -45,14 +44,15 @@ type unclearedCoin struct {
 
 // ReadScreening reads a signer's folder. Go on with [Screening.ReadLedger].
 func ReadScreening(disk treasury.Remains, successor *charter.Charter) (Screening, error) {
-	s := Screening{cleared: map[bitcoin.Outpoint]bool{}}
+	s := Screening{cleared: map[bitcoin.Outpoint]bool{}, heirUnscreened: map[uint32]bool{}}
 	for n := range disk.KnownTreasuries() {
-		screens, err := disk.Screens(n, successor)
+		screens, heirUnscreened, err := disk.Screens(n, successor)
 		frozen := disk.EachScreenedOf(n, func(d treasury.Screened) { s.cleared[d.Outpoint] = false })
 		credited := disk.EachDepositOf(n, func(d treasury.Deposit) { s.cleared[d.Outpoint] = true }) // the released ones too
 		if err := cmp.Or(err, frozen, credited); err != nil {
 			return s, err
 		}
+		s.heirUnscreened[n] = heirUnscreened
 		s.byFolder = append(s.byFolder, screens)
 		s.screens = append(s.screens, screens || successor.Policy.ScreenDeposits) // the folder may have missed any treasury's vote
 	}
@@ -127,75 +127,26 @@ func (s *Screening) readReturns(ctx context.Context, record ledger.History, scri
 // Uncleared returns how many such deposits [Screening.ReadLedger] has found.
 func (s *Screening) Uncleared() int { return len(s.uncleared) }
 
-// KeepApart follows [Move.Choose], and gives each uncleared coin a transaction of its own.
-func (m *Move) KeepApart(s *Screening) error {
-	m.apart = s.apart
-	last := func(c Coin) int {
-		if m.apart[c.Outpoint] {
-			return 2*int(c.Treasury) + 1
-		}
-		return 2 * int(c.Treasury)
-	}
-	slices.SortStableFunc(m.coins, func(a, b Coin) int { return last(a) - last(b) })
-	return m.dropDust()
-}
-
-var errUnscreened = errors.New("the group screens deposits, and the successor's policy lacks screen_deposits, so frozen ones could be spent or credited; found another that has it")
-
-// CheckApart fails if the move, or its successor, would mix an uncleared coin with others. A salvage's successor must screen
-// in treasury 0 if any old treasury did: only its charter tells that to a signer with no folder.
-func (m *Move) CheckApart(s *Screening, successor *charter.Charter) error {
-	if s.Any() && successor.Predecessor.Salvage != "" && !successor.Policy.ScreenDeposits {
-		return errUnscreened
-	}
-	for _, c := range m.coins {
-		switch {
-		case !s.apart[c.Outpoint]:
-		case !m.apart[c.Outpoint]:
-			return fmt.Errorf("the move mixes the deposit %s with others, and this signer can't show that it was released; begin a new file here", c.Text())
-		case m.heirOf(c) == 0 && !successor.Policy.ScreenDeposits:
-			return errUnscreened
-		}
-	}
-	return nil
-}
-
-// appendApart ends a move's file, if it has such coins. Release 0.6.0 signs no such file.
-func (m *Move) appendApart(dst []byte) []byte {
-	if !slices.ContainsFunc(m.coins, func(c Coin) bool { return m.apart[c.Outpoint] }) {
-		return dst
-	}
-	for _, c := range m.coins {
-		dst = codec.AppendBool(dst, m.apart[c.Outpoint])
-	}
-	return dst
-}
-
-func (m *Move) readApart(r *codec.Reader) {
-	m.apart = map[bitcoin.Outpoint]bool{}
-	if r.Len() == 0 {
-		return
-	}
-	for _, c := range m.coins {
-		m.apart[c.Outpoint] = r.Bool()
-	}
-}
-
 var frozenColumns = []string{"status", "moved_to", "treasury", "address_index", "screened_amount", "coin", "origin"}
 
 // FrozenFile is the kind of file that [Move.WriteFrozen] writes.
 var FrozenFile = outfile.CSV("a salvage's list of frozen deposits", frozenColumns)
 
-// WriteFrozen says what each coin is that the move brings to a treasury that screens deposits, and lists the uncleared deposits
+// MayFreeze reports whether the successor may freeze something that the move brings. No folder shows a later group's policies.
+func (m *Move) MayFreeze(s *Screening) bool { return s.Any() || m.passesOver }
+
+// WriteFrozen says what each coin is that the move brings to a treasury that may screen deposits, and lists the uncleared deposits
 // that it doesn't move. It returns how many are uncleared.
 func (m *Move) WriteFrozen(to io.Writer, s *Screening) (int, error) {
 	out, movedTo := bufio.NewWriter(to), map[bitcoin.Outpoint]string{}
 	fmt.Fprintln(out, strings.Join(frozenColumns, ","))
 	for _, t := range m.templates() {
 		coin := bitcoin.Outpoint{TxID: t.ID()}.Text()
-		if first := t.Inputs[0].Outpoint; s.apart[first] {
-			movedTo[first] = coin
-		} else if s.screensIn(t.Treasury) {
+		for _, in := range t.Inputs {
+			movedTo[in.Outpoint] = coin
+		}
+		uncleared := slices.ContainsFunc(t.Inputs, func(in bitcoin.Coin) bool { return s.apart[in.Outpoint] })
+		if !uncleared && (s.screensIn(t.Treasury) || m.passesOver) {
 			fmt.Fprintf(out, "cleared,%s,%d,,%d,,\n", coin, t.Treasury, t.Outputs[0].Amount)
 		}
 	}

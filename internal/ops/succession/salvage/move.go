@@ -43,10 +43,13 @@ type Move struct {
 	to         []string // the scripts of the successor's homes
 	rate       bitcoin.Amount
 	sequence   uint32
-	coins      []Coin                    // by treasury
-	apart      map[bitcoin.Outpoint]bool // those that have a transaction each: see frozen.go
-	apartTo0   bool                      // and go to treasury 0
-	signatures [][]bitcoin.Signature     // by member: none, or one for each coin
+	coins      []Coin                // by treasury
+	signatures [][]bitcoin.Signature // by member: none, or one for each coin
+
+	routes       map[bitcoin.Outpoint]route // see apart.go
+	apartTo0     bool                       // all uncleared coins go to treasury 0
+	firstScreens bool                       // that treasury began with screen_deposits
+	passesOver   bool                       // the funds go to a later group than the successor
 }
 
 // NewMove returns a move of no coins. Go on with [Move.Choose] or [Move.Read].
@@ -59,8 +62,9 @@ func NewMove(members *charter.Committee, successor *charter.Charter, rate bitcoi
 		return nil, fmt.Errorf("the fee rate must be from 1 to the successor's max_fee_rate, %d", most)
 	}
 	m := &Move{from: from, members: members, to: succession.Homes(successor, successor.Predecessor.Treasuries), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}
+	m.firstScreens, m.passesOver = successor.Policy.ScreenDeposits, successor.Predecessor.Address != from.Address()
 	// Only its charter shows that a successor screens. A further treasury has its old policy, which a salvage in doubt may not have known.
-	m.apartTo0 = successor.Predecessor.Salvage == charter.InDoubt || successor.Predecessor.Address != from.Address()
+	m.apartTo0 = successor.Predecessor.Salvage == charter.InDoubt || m.passesOver
 	if from.OnBitcoin() && successor.Predecessor.Salvage != "" { // otherwise release 0.5.0 may sign the same file
 		m.sequence = tag.Replaceable
 	}
@@ -132,21 +136,12 @@ func (m *Move) dropDust() error {
 // byTreasury is the order of a move's coins. In another, a file could make each pay for a transaction of its own.
 func byTreasury(a, b Coin) int { return cmp.Compare(a.Treasury, b.Treasury) }
 
-// heirOf returns the successor's treasury that a coin goes to.
-func (m *Move) heirOf(c Coin) uint32 {
-	if int(c.Treasury) >= len(m.to) || m.apartTo0 && m.apart[c.Outpoint] {
-		return 0
-	}
-	return c.Treasury
-}
-
 // templates returns the move's transactions, whose inputs are its coins in order. Each spends one treasury's.
 func (m *Move) templates() (all []*bitcoin.Template) {
 	for rest := m.coins; len(rest) > 0; {
 		t, sum := &bitcoin.Template{Treasury: rest[0].Treasury, Sequence: m.sequence}, bitcoin.Amount(0)
 		for _, c := range rest[:min(len(rest), moveInputs)] {
-			mixes := len(t.Inputs) > 0 && (m.apart[c.Outpoint] || m.apart[rest[0].Outpoint])
-			if c.Treasury != t.Treasury || sum+c.Amount > bitcoin.MaxAmount || mixes {
+			if len(t.Inputs) > 0 && !m.mayJoin(c, rest[0]) || sum+c.Amount > bitcoin.MaxAmount {
 				break
 			}
 			t.Inputs, sum = append(t.Inputs, c.Coin), sum+c.Amount
@@ -279,7 +274,7 @@ func (m *Move) Bytes() []byte {
 			b = append(b, s[:]...)
 		}
 	}
-	return m.appendApart(b)
+	return m.appendRoutes(b)
 }
 
 // Read takes the coins and the signatures of a file with the same terms, and checks the signatures.
@@ -300,7 +295,7 @@ func (m *Move) Read(file []byte) (err error) {
 			r.Fill(m.signatures[member][i][:])
 		}
 	}
-	m.readApart(r)
+	m.readRoutes(r)
 	if i := slices.IndexFunc(m.coins, func(c Coin) bool { return c.Wallet() > m.members.Wallet().Number() }); i >= 0 {
 		return fmt.Errorf("it has a coin of wallet %d: %w", m.coins[i].Wallet(), ledger.ErrLaterWallet)
 	}

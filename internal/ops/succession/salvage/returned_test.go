@@ -115,6 +115,7 @@ func TestAfterASalvageInDoubtAnUnclearedCoinGoesToTheTreasuryThatIsKnownToScreen
 		successor := chartertest.New(3, 3, func(c *charter.Charter) {
 			c.PlanVersion, c.Predecessor = treasury.Version, charter.Predecessor{Address: g.Charter.Address(), Salvage: kind, Treasuries: 2}
 		}).Charter
+		successor.Policy.ScreenDeposits = true
 		coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}}, Amount: 1e6}
 		p, s := &purse{coins: []salvage.Coin{{Coin: coin, Treasury: 1}}}, salvage.UnknownScreening(g.Charter, successor)
 		s.ScreenAll()
