@@ -13,6 +13,6 @@
 | Go by the policy of the close alone | On paper. The lists would be true, but the deposit would escape the screening that the operators had voted for. |
 | Refuse the whole move | That was the rule for treasury 0. One deposit then held back all funds from a successor that can't be founded again. |
 
-**Cost.** A coin that stays behind takes five old keys and ordinary wallets.
+**Cost.** A coin that stays behind takes five old keys and ordinary wallets. A tester met that at a successor which had switched screening on by a vote. The old operators can't read that vote, so the command now only says what to do.
 
 **Tests.** `TestAnUnclearedCoinMovesOnlyToATreasuryThatIsSureToFreezeIt` and `TestAMovePastTheSuccessorListsAllThatALaterGroupMayFreeze`.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 
@@ -170,10 +171,18 @@ func (f *moveFlags) checkSeats(ctx context.Context, move *salvage.Move, successo
 // keepFrozenApart follows the choice or the reading of the move's coins.
 func (f *moveFlags) keepFrozenApart(ctx context.Context, node ledger.Node, move *salvage.Move, successor *charter.Charter, begun bool) error {
 	err := f.screening.ReadLedger(ctx, node, chain.Watch(node, f.seat.Charter), f.seat.Charter)
-	if err == nil && !begun {
+	if err != nil {
+		return err
+	} else if !begun {
 		err = move.KeepApart(&f.screening)
 	}
-	return cmp.Or(err, move.CheckApart(&f.screening, successor))
+	if err := cmp.Or(move.CheckApart(&f.screening, successor), err); err != nil {
+		return err
+	}
+	if left := move.LeftBehind(); left != nil {
+		fmt.Fprintf(os.Stderr, "Warning: %v.\n", left)
+	}
+	return nil
 }
 
 // saveFrozen writes the list beside the move's file.

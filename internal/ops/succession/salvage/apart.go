@@ -33,12 +33,22 @@ func (m *Move) KeepApart(s *Screening) error {
 			m.routes[c.Outpoint] = apart
 		}
 	}
+	chosen := len(m.coins)
 	m.coins = slices.DeleteFunc(m.coins, func(c Coin) bool { return s.apart[c.Outpoint] && m.heirOf(c) == 0 && !m.firstScreens })
-	if len(m.coins) == 0 {
-		return errUnscreened
+	if m.stay = chosen - len(m.coins); len(m.coins) == 0 {
+		return m.LeftBehind()
 	}
 	slices.SortStableFunc(m.coins, func(a, b Coin) int { return cmp.Or(byTreasury(a, b), cmp.Compare(m.companyOf(a), m.companyOf(b))) })
 	return m.dropDust()
+}
+
+// LeftBehind says why [Move.KeepApart] has left out coins that are worth moving, if it has.
+func (m *Move) LeftBehind() error {
+	if m.stay == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d uncleared deposits stay behind, since the successor's charter lacks screen_deposits, and a vote for it can't be seen from here. "+
+		"Screen them yourself, and send each on or back with ordinary wallets", m.stay)
 }
 
 // A company is the coins with which one may share a transaction.

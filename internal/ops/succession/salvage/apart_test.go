@@ -36,7 +36,7 @@ func changingAfterTheClose(t *testing.T, starts bool) *group {
 }
 
 // lateMove moves a coin that the group had in treasury 1, and a deposit that came there once it was dead. It returns the
-// homes that each reaches, by its amount, and the list of frozen coins.
+// homes that each reaches, by its amount, and what the operator is told of frozen coins.
 func (g *group) lateMove(t *testing.T, from charter.Predecessor, firstScreens bool) (arrives map[bitcoin.Amount]int, frozen string) {
 	old := *g.Group.Charter
 	old.Opening.Position, from.Treasuries = 0, 2
@@ -51,6 +51,9 @@ func (g *group) lateMove(t *testing.T, from charter.Predecessor, firstScreens bo
 	begun, move := must(salvage.NewMove(g.Group.Committee, successor, 2)), must(salvage.NewMove(g.Group.Committee, successor, 2))
 	require.NoError(t, begun.Choose(t.Context(), p.unspent))
 	require.NoError(t, begun.KeepApart(&s))
+	if left := begun.LeftBehind(); left != nil {
+		frozen = left.Error()
+	}
 	require.NoError(t, move.Read(begun.Bytes()))
 	require.NoError(t, move.CheckApart(&s, successor))
 	for member := range 5 {
@@ -64,7 +67,7 @@ func (g *group) lateMove(t *testing.T, from charter.Predecessor, firstScreens bo
 	}
 	var list strings.Builder
 	must(move.WriteFrozen(&list, &s))
-	return arrives, list.String()
+	return arrives, list.String() + frozen
 }
 
 func TestAnUnclearedCoinMovesOnlyToATreasuryThatIsSureToFreezeIt(t *testing.T) {
@@ -76,6 +79,7 @@ func TestAnUnclearedCoinMovesOnlyToATreasuryThatIsSureToFreezeIt(t *testing.T) {
 	arrives, frozen := g.lateMove(t, from, false)
 	require.Equal(t, map[bitcoin.Amount]int{5e6: 1}, arrives, "the successor has no such treasury")
 	require.Contains(t, frozen, "\nuncleared,,1,")
+	require.Contains(t, frozen, "1 uncleared deposits stay behind")
 }
 
 func TestAMovePastTheSuccessorListsAllThatALaterGroupMayFreeze(t *testing.T) {

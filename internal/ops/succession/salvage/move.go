@@ -50,6 +50,7 @@ type Move struct {
 	apartTo0     bool                       // all uncleared coins go to treasury 0
 	firstScreens bool                       // that treasury began with screen_deposits
 	passesOver   bool                       // the funds go to a later group than the successor
+	stay         int                        // how many coins no treasury is sure to freeze
 }
 
 // NewMove returns a move of no coins. Go on with [Move.Choose] or [Move.Read].
