@@ -19,4 +19,4 @@
 
 **What stays.** A new address is barred once it is listed. That is in the vote's own epoch for up to 2,048, and later for more. No list has an index that no vote has added.
 
-**Tests.** `TestAClosedWalletIsBarredPastItsFirstMillionAddresses`, `TestAddressesThatAreAddedAfterAClosingAreBarredToo` and `TestARepealWhileAddedAddressesAreListedLeavesNoneOutOfTheNextClosing`. The simulation passed 600 seeds, most with votes to close, but none of them splits a page or adds an address after a closing.
+**Tests.** `TestAClosedWalletIsBarredPastItsFirstMillionAddresses`, `TestAddressesThatAreAddedAfterAClosingAreBarredToo` and `TestARepealWhileAddedAddressesAreListedLeavesNoneOutOfTheNextClosing`. The simulation passed 600 seeds, most with votes to close, but none of them splits a page. Seeds that add addresses after a closing came later, from 500,084,100,000 on, with a check that every closed address is barred. Five of the first 30 close a wallet, and all five fail if `listAdded` lists nothing.

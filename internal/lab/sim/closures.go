@@ -14,6 +14,13 @@ import (
 // They do in two of three seeds that change wallets, after the first hundred.
 func (w *world) closesWallets() bool { return w.changesWallets() && w.Seed%1e6 >= 100 && w.Seed%3 != 0 }
 
+// In the second hundred thousand of those seeds, operators add treasuries and addresses only once they have voted to close a wallet.
+const firstGrowingLate = firstMany + firstRekeying + 100_000
+
+func (w *world) growsLate() bool {
+	return w.closesWallets() && w.Seed%1e6/1e5 == 1
+}
+
 // closures is what the checks know of the closed wallets.
 type closures struct {
 	cuts       []closureCut

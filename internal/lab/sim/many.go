@@ -45,7 +45,11 @@ func (w *world) anyPlace() bitcoin.Place {
 }
 
 func (w *world) startMany() {
-	w.duringStorm(40, func() { w.grow() })
+	w.duringStorm(40, func() {
+		if !w.growsLate() || w.closures.highest > 0 {
+			w.grow()
+		}
+	})
 	w.duringStorm(12, func() {
 		if w.open() < 20 {
 			w.ledger.depositAt(w.anyPlace(), w.mint(1+w.rng.IntN(3), 3000, 1e7))

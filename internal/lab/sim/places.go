@@ -115,6 +115,22 @@ func (c *chain) checkPaysOpen(t *bitcoin.Template) {
 	}
 }
 
+// auditBars finds each address of a closed wallet barred, even one that a vote added after the closing, and none of a wallet that stays open.
+func (w *world) auditBars(p *process) {
+	t := p.replica.Treasury()
+	for script, at := range w.ledger.watched {
+		barred, known, err := t.Bars([]byte(script))
+		must(err)
+		closed := at.Wallet() < w.group.Committee.Open()
+		if closed && !barred && (known || t.Version() >= recordingPlan) || barred && at.Wallet() >= w.closures.highest {
+			w.fail("places: %v has the address %+v as barred: %v, and its wallet is closed: %v", p.node, at, barred, closed)
+		}
+		if _, atVote := w.closures.barred[script]; closed && barred && !atVote && w.growsLate() {
+			w.count("closures: added address barred")
+		}
+	}
+}
+
 // heldByClosure reports whether a request pays a wallet that the operators have voted to close, and every signer holds it for that.
 func (w *world) heldByClosure(r *withdrawal, signers []*process) bool {
 	if r.chosen == nil || w.closures.highest == 0 {
@@ -192,6 +208,7 @@ func (w *world) auditPlaces(p *process) {
 	if len(w.closures.allowed) == 0 {
 		return
 	}
+	w.auditBars(p)
 	places, unrecorded, err := placesOf(p.replica.Treasury())
 	if isAbsent(err) { // old deposits are in the archive
 		return
