@@ -53,6 +53,8 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 	}
 	if err == nil && c.differs != nil {
 		return s, OtherRules{c.differs}
+	} else if c.differs != nil {
+		return s, errors.Join(c.differs, err)
 	}
 	for n, book := range paid.books {
 		if least := paid.unpaid[uint32(n)]; least > 0 && least <= book.Unspent {
