@@ -197,6 +197,8 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A stopped signer's last reading held back an alarm](alarm-held-by-a-stopped-signer.md)
 - [Three slow clocks could still skip a review](reviews-from-a-slow-start.md)
 - [Clocks that went back and returned skipped every review](clocks-that-dip.md)
+- [One stuck transaction kept others in the volume limit](volume-by-template.md)
+- [A payment that filled the volume limit got no child](a-child-past-the-volume-limit.md)
 
 ## Rules, keys and held requests
 

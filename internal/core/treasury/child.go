@@ -140,7 +140,7 @@ func (a *account) lastBid(l *link, paid cost, market bitcoin.Amount) bitcoin.Amo
 // addChild lifts a package to the best rate that the treasury can pay for.
 func (a *account) addChild(l, last *link, paid cost, market bitcoin.Amount, p *pass) {
 	for _, rate := range a.childRates(l, paid, market) {
-		if why := a.childAt(l, last, paid, rate, math.MaxInt64, p); why == nil || why == errNoOutput || why == errChildCoins {
+		if why := a.childAt(l, last, paid, rate, ownChild, p); why == nil || why == errNoOutput || why == errChildCoins {
 			return
 		}
 	}
@@ -156,6 +156,9 @@ var (
 	errChildBudget = notBumped("it would cost more than is left of the policy's child_fee_budget")
 	errChildFunds  = notBumped("its fee would take funds or volume that the treasury can't spare")
 )
+
+// ownChild is the most that a child may cost if no requester has asked for it.
+const ownChild bitcoin.Amount = math.MaxInt64
 
 // childAt lifts a package to a rate, with an output of its last template and for a fee of at most so much.
 func (a *account) childAt(l, last *link, paid cost, rate, most bitcoin.Amount, p *pass) *request.Error {
@@ -173,6 +176,7 @@ func (a *account) childAt(l, last *link, paid cost, rate, most bitcoin.Amount, p
 	if lacksCoins {
 		more = 0
 	}
+	passesLimit := most == ownChild && a.agreed.has(childrenPassLimit) // see limit.go
 	switch {
 	case fee(1+more) > most:
 		return errPastBound
@@ -182,7 +186,7 @@ func (a *account) childAt(l, last *link, paid cost, rate, most bitcoin.Amount, p
 		return errTooFewCoins
 	case !a.fitsChildren(l, uint32(1+kept), a.childSize(1+more)+bitcoin.Amount(kept)*a.childSize(1+fewInputs)):
 		return errClusterFull
-	case !a.spares(fee(1+more), 0):
+	case !a.sparesFunds(fee(1 + more)), !passesLimit && !a.sparesVolume(fee(1+more), 0):
 		return errChildFunds
 	}
 	var added []bitcoin.Coin

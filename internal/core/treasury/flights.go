@@ -74,6 +74,7 @@ type flightPage struct {
 	submitted, confirmed uint64
 	oldest               uint64 // the lowest request number
 	changed              bool
+	limited              bool                    // some count towards a volume limit
 	seen                 [charter.MaxSize]uint64 // by author: those it reported in the mempool
 	spent                [flightsInPage]uint64   // the outputs that later templates spend, counted from [flight.firstOwn]
 }
@@ -83,7 +84,8 @@ type flightList struct {
 	hashes  [flightsInPage]uint64 // of the txids, for [txidIndex]; here it needn't fetch each flight from memory
 	flights [flightsInPage]flight
 
-	confirmedAt [flightsInPage]request.Time // of the confirmed ones; a trial may have left others
+	confirmedAt [flightsInPage]request.Time   // of the confirmed ones; a trial may have left others
+	volumes     [flightsInPage]bitcoin.Amount // what each counts towards its treasury's limit, from [volumeByTemplate] on
 }
 
 // flights holds all unconfirmed templates in memory. flightstore.go keeps them on disk too.
@@ -141,6 +143,20 @@ func (fs *flights) spent(n uint64) uint64 { return fs.page(n).spent[n%flightsInP
 // isSubmitted is for a template in flight.
 func (fs *flights) isSubmitted(n uint64) bool { return fs.page(n).submitted>>(n%flightsInPage)&1 == 1 }
 
+// volume is for a template in flight.
+func (fs *flights) volume(n uint64) bitcoin.Amount {
+	if p := fs.page(n); p.limited {
+		return p.volumes[n%flightsInPage]
+	}
+	return 0
+}
+
+// setVolume is for a template of this epoch.
+func (fs *flights) setVolume(n uint64, amount bitcoin.Amount) {
+	p := fs.page(n)
+	p.box.Get().limited, p.volumes[n%flightsInPage] = true, amount
+}
+
 // build makes template n, which pays the requests and then own to a script. It keeps none of its
 // arguments' memory, and leaves the txid to the caller.
 func (fs *flights) build(n uint64, k kind, requests []record, inputs []bitcoin.Coin, script []byte, own []bitcoin.Amount) *flight {
@@ -152,7 +168,7 @@ func (fs *flights) build(n uint64, k kind, requests []record, inputs []bitcoin.C
 		fs.addPage(p)
 	}
 	f := &p.flights[n%flightsInPage]
-	*f = flight{}
+	*f, p.volumes[n%flightsInPage] = flight{}, 0
 	f.kind, f.Inputs, f.Outputs = k, append(f.input[:0], inputs...), slices.Grow(f.outputs[:0], len(requests)+len(own))
 	if len(requests) > 0 {
 		f.addPayees(requests, &fs.ids)

@@ -14,7 +14,7 @@ import (
 
 // A page of flights is stored in two parts. Its templates stop changing once it is full. Its marks,
 // which say who has seen what and which outputs are spent, change often and are small.
-// What a request's record holds is not stored again.
+// What a request's record holds is not stored again. A third part has the templates' volumes, if any has one.
 
 func templatesKey(first uint64) paged.Key {
 	return paged.Key{Space: spaceFlights, Page: first / flightsInPage}
@@ -24,19 +24,22 @@ func marksKey(first uint64) paged.Key {
 	return paged.Key{Space: spaceFlights, Part: 1, Page: first / flightsInPage}
 }
 
+func volumesKey(first uint64) paged.Key {
+	return paged.Key{Space: spaceFlights, Part: 2, Page: first / flightsInPage}
+}
+
 func (fs *flights) save(dst []byte, members int) []byte {
 	for _, p := range fs.changed {
 		p.changed = false
 		if p.done() {
 			if p.first < fs.nextSave {
-				fs.store.Delete(templatesKey(p.first))
-				fs.store.Delete(marksKey(p.first))
+				fs.deletePage(p)
 			}
 			continue
 		}
 		held := p.flights[:min(fs.next-p.first, flightsInPage)]
 		if p.first+uint64(len(held)) > fs.nextSave {
-			fs.store.Write(templatesKey(p.first), func(dst []byte) []byte { return appendTemplates(dst, held) })
+			fs.saveTemplates(p, held)
 		}
 		marks := appendNumbers(make([]byte, 0, 256), p.submitted, p.confirmed)
 		marks = appendNumbers(marks, p.seen[:members]...)
@@ -53,6 +56,26 @@ func (fs *flights) save(dst []byte, members int) []byte {
 		pages = AddToSpans(pages, first/flightsInPage)
 	}
 	return appendSpans(dst, pages)
+}
+
+func (fs *flights) deletePage(p *flightPage) {
+	fs.store.Delete(templatesKey(p.first))
+	fs.store.Delete(marksKey(p.first))
+	if p.limited {
+		fs.store.Delete(volumesKey(p.first))
+	}
+}
+
+func (fs *flights) saveTemplates(p *flightPage, held []flight) {
+	fs.store.Write(templatesKey(p.first), func(dst []byte) []byte { return appendTemplates(dst, held) })
+	if p.limited {
+		fs.store.Write(volumesKey(p.first), func(dst []byte) []byte {
+			for _, amount := range p.volumes[:len(held)] {
+				dst = appendNumbers(dst, uint64(amount))
+			}
+			return dst
+		})
+	}
 }
 
 // A template is stored as its treasury, kind, sequence, lock time and requests, its inputs, and the amounts of its other outputs.
@@ -119,6 +142,12 @@ func (t *Treasury) loadFlightPage(s Span) {
 			p.spent[i] = r.Uvarint()
 		}
 		p.readTimes(r)
+	})
+	t.store.ReadIfAny(volumesKey(s.From), func(r *codec.Reader) {
+		p.limited = true
+		for i := range s.To - s.From {
+			p.volumes[i] = bitcoin.ReadSum(r)
+		}
 	})
 }
 

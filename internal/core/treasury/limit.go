@@ -14,7 +14,10 @@ import (
 //
 // A template counts as it is planned. But an admitted request must be paid, so while it waits, the
 // most that paying it can come to is set aside. The plan spends beyond that, on a higher rate, on
-// more inputs or on a fan-out, only if the headroom covers it.
+// more inputs, on a fan-out or on a requester's bump, only if the headroom covers it.
+//
+// Only the group's own children may pass the limit, by at most the policy's budget for them. A stuck payment counts until it
+// is confirmed, so no wait would make room for its child. No requester decides on such a child, and its fee is all that it pays.
 
 // load is work that is not in the backlog yet.
 type load struct {
@@ -61,10 +64,37 @@ func (a *account) addedExposure(amount bitcoin.Amount) bitcoin.Amount {
 	return a.exposure(one(amount, false), a.rate) - a.exposure(load{}, a.rate)
 }
 
-// followOutflow ends an epoch's planning. What it spent counts for a window from when the ledger confirms it. A mempool
-// can be lost, and its payments then leave later.
+// spendVolume counts a new template, until a window after the ledger confirms it. A mempool can be lost, and its
+// payments then leave later.
+func (a *account) spendVolume(n uint64, fee bitcoin.Amount, requests []record) {
+	leaves := fee
+	for i := range requests {
+		if !requests[i].marked(markExempt) {
+			leaves += requests[i].amount
+		}
+	}
+	if a.agreed.has(volumeByTemplate) {
+		a.flights.setVolume(n, leaves)
+		a.rules.Depart(leaves)
+	} else {
+		a.rules.Spend(leaves, a.agreed.epoch)
+	}
+	a.chargePassers(fee, requests)
+}
+
+// confirmVolume comes before a confirmed template leaves the flights.
+func (a *account) confirmVolume(n uint64) {
+	a.rules.CountInFlight(n, -1)
+	if amount := a.flights.volume(n); amount > 0 && a.rules.Arrive(amount, a.agreed.epoch) {
+		a.agreed.note(noteOutflow)
+	}
+}
+
+// followOutflow ends an epoch's planning, for the templates from before [volumeByTemplate].
 func (a *account) followOutflow() {
-	a.rules.AwaitLedger(a.agreed.epoch, a.flights.next, a.flying.templates)
+	if !a.agreed.has(volumeByTemplate) {
+		a.rules.AwaitLedger(a.agreed.epoch, a.flights.next, a.flying.templates)
+	}
 	if a.rules.InLedger(a.agreed.epoch) {
 		a.agreed.note(noteOutflow)
 	}
@@ -86,6 +116,16 @@ func (a *account) watchingLimit(change func()) {
 // checkOutlimited comes before anything joins the backlog.
 func (a *account) checkOutlimited() {
 	a.backlog.outlimited = a.backlog.outlimited && a.limited() && a.headroom(load{}, a.rate) < 0
+}
+
+// outlimited reports whether the backlog was admitted before the limit was lowered, and so is paid beyond it. From
+// [childrenPassLimit] on, a lack of room doesn't show that.
+func (a *account) outlimited() bool {
+	counted := a.backlog.owed
+	if a.agreed.since(6) {
+		counted -= a.backlog.exempt
+	}
+	return a.backlog.outlimited || counted > a.room() && !a.agreed.has(childrenPassLimit)
 }
 
 // limited reports whether the policy has a volume limit.

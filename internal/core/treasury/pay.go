@@ -113,14 +113,7 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 	a.totals.Fees += fee
 	a.totals.Paid += spent - kept - fee
 	if a.limited() {
-		leaves := fee
-		for i := range requests {
-			if !requests[i].marked(markExempt) {
-				leaves += requests[i].amount
-			}
-		}
-		a.rules.Spend(leaves, a.agreed.epoch)
-		a.chargePassers(fee, requests)
+		a.spendVolume(n, fee, requests)
 	}
 }
 

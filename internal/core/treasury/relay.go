@@ -111,14 +111,19 @@ func (a *account) favourLast(pieces []bitcoin.Amount) {
 // spares reports whether the treasury can lose an amount, and gain so many coins, and still pay every admitted
 // request within the funds, the bound on its fees and the volume limit.
 func (a *account) spares(amount bitcoin.Amount, coins int) bool {
+	return a.sparesFunds(amount) && a.sparesVolume(amount, coins)
+}
+
+func (a *account) sparesFunds(amount bitcoin.Amount) bool {
 	b := &a.backlog
 	lost := amount + a.wallet.Price(a.rate).MinCoin() // what is left of a coin may be too small to count
-	switch {
-	case b.waiting+b.held > 0 && a.upkeepBudget() < lost:
-		return false
-	case b.waiting > 0 && !a.guards(b.guard, b.claim(a.wallet.Reserve(a.rate))+amount+a.guardedPrice(b.guard, a.rate).MinCoin()):
+	if b.waiting+b.held > 0 && a.upkeepBudget() < lost {
 		return false
 	}
+	return b.waiting == 0 || a.guards(b.guard, b.claim(a.wallet.Reserve(a.rate))+amount+a.guardedPrice(b.guard, a.rate).MinCoin())
+}
+
+func (a *account) sparesVolume(amount bitcoin.Amount, coins int) bool {
 	return !a.limited() || a.headroom(load{coins: coins}, a.rate) >= amount && a.headroom(load{amount: amount, coins: coins}, a.rate) >= 0
 }
 

@@ -115,7 +115,7 @@ func playOnBitcoin(t *testing.T, seed uint64, stir func(*treasurytest.World, *ra
 		}
 	}
 	check(errors.Join(w.Flush(nil), twin.Flush(nil), w.CheckLines()))
-	if s := w.Summary().Totals; !maps.Equal(dump(t, w.KV), dump(t, twin.KV)) || seed%5 == 0 && s.Paid+s.Fees > w.Policy().VolumeLimit {
+	if s := w.Summary().Totals; !maps.Equal(dump(t, w.KV), dump(t, twin.KV)) || seed%5 == 0 && s.Paid+s.Fees-m.childFees > w.Policy().VolumeLimit {
 		t.Fatalf("seed %d: the stores differ, or too much left: %+v", seed, s)
 	}
 	return m.childFees

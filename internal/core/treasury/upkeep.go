@@ -37,12 +37,7 @@ func (a *account) fanOut(need bitcoin.Amount, p *pass) {
 	}
 	frameFee, outputFee := a.rate*a.wallet.Frame, a.rate*a.wallet.Own
 	n = min(n, a.piecesAfforded(), a.piecesGuarded(a.pool.Largest(upTo)))
-	// A backlog that was admitted before the limit was lowered is paid beyond it, and would else go one at a time.
-	counted := a.backlog.owed
-	if a.agreed.since(6) {
-		counted -= a.backlog.exempt
-	}
-	beyond := a.limited() && (a.backlog.outlimited || counted > a.room())
+	beyond := a.limited() && a.outlimited() // such a backlog would else go one at a time
 	exceeds := func(n bitcoin.Amount) bool {
 		return a.limited() && !beyond && a.headroom(load{amount: frameFee + n*(outputFee+price.Cost), coins: int(n)}, a.rate) < 0
 	}

@@ -37,6 +37,8 @@ type outflow struct {
 	amount   bitcoin.Amount // that counts towards the volume limit
 	swept    bitcoin.Amount // that goes to the successor
 	at       time.Duration
+	txid     bitcoin.TxID // only on Bitcoin
+	child    bool         // from plan 8 on, when its fee may pass the limit
 }
 
 type report struct {
@@ -72,11 +74,30 @@ func (w *world) notePlanned(t *treasury.Treasury) {
 		} else if template.Treasury == 0 && !isReturn(template) {
 			out.amount, _ = w.leaves(template)
 		}
+		if w.ledger.onBitcoin() {
+			out.txid, out.child = template.ID(), t.Version() >= 8 && w.isPlannedChild(template)
+		}
 		b.outflows = append(b.outflows, out)
 	}
 }
 
-// checkVolume checks that no window of real time lets more than the limit out, fees included.
+// isPlannedChild reports whether t only pays a fee, from an output of an earlier template.
+func (w *world) isPlannedChild(t *bitcoin.Template) bool {
+	isParent := func(out outflow) bool { return out.txid == t.Inputs[0].TxID }
+	return len(t.Outputs) == 1 && len(w.ledger.change(t)) == 1 && slices.ContainsFunc(w.check.books.outflows, isParent)
+}
+
+// childFees returns what such children have cost in all.
+func (b *books) childFees() (sum bitcoin.Amount) {
+	for _, out := range b.outflows {
+		if out.child {
+			sum += out.amount
+		}
+	}
+	return sum
+}
+
+// checkVolume checks that no window of real time lets more than the limit out, with all fees but those of such children.
 func (w *world) checkVolume() {
 	policy, b := &w.group.Charter.Policy, &w.check.books
 	window := policy.VolumeWindow - w.waitError() - time.Millisecond
@@ -85,12 +106,13 @@ func (w *world) checkVolume() {
 	}
 	w.count("money: volume checked")
 	first, sum := 0, bitcoin.Amount(0)
-	for _, last := range b.outflows {
-		for sum += last.amount; last.at-b.outflows[first].at >= window; first++ {
-			sum -= b.outflows[first].amount
+	limited := slices.DeleteFunc(slices.Clone(b.outflows), func(out outflow) bool { return out.child })
+	for _, last := range limited {
+		for sum += last.amount; last.at-limited[first].at >= window; first++ {
+			sum -= limited[first].amount
 		}
 		if sum > policy.VolumeLimit {
-			w.fail("volume: %d left between %v and %v, and the limit is %d in %v", sum, b.outflows[first].at, last.at, policy.VolumeLimit, policy.VolumeWindow)
+			w.fail("volume: %d left between %v and %v, and the limit is %d in %v", sum, limited[first].at, last.at, policy.VolumeLimit, policy.VolumeWindow)
 		}
 	}
 }

@@ -24,7 +24,7 @@ const (
 type volume struct {
 	slices  []slice // oldest first
 	undated []undated
-	sum     bitcoin.Amount // of both
+	sum     bitcoin.Amount // of both, and of the templates in flight that keep their own: see [Book.Depart]
 	timed   bool           // the slices' clocks have a page
 
 	latest Clocks `state:"shared"` // by member: no slice began later by its clock; nil until it is needed
@@ -38,8 +38,8 @@ type slice struct {
 // undated is what an epoch spent. The time of that epoch can be long past, since time stands still
 // while the group is idle. The votes that commit it were cast later, so their clocks will date it.
 //
-// After an outage, the money leaves long after those votes. So it first waits for the ledger
-// to confirm its templates, and then for the votes on the epoch that shows that.
+// After an outage, the money leaves long after those votes. So a template's amount comes here only in the epoch that
+// confirms it. Plans before 8 put a whole epoch's here at once, where it awaits the ledger until all its templates are confirmed.
 type undated struct {
 	epoch  uint64 // or awaitsLedger, and the number after that of its last template
 	amount bitcoin.Amount
@@ -87,7 +87,29 @@ func (v *volume) oldest() (_ Start, dated bool) {
 // CountsVolume reports whether any amount counts towards a limit, or would if there were one.
 func (b *Book) CountsVolume() bool { return b.volume.sum > 0 || len(b.quotas) > 0 }
 
-// Spend counts what a template of this epoch takes from the treasury.
+// Depart counts what a template in flight takes from the treasury. The caller stores that, and tells a loaded book again.
+func (b *Book) Depart(amount bitcoin.Amount) { b.volume.sum += amount }
+
+// Arrive follows the confirmation of a template that has departed. It reports whether the epoch had no such amount before,
+// and so needs votes now.
+func (b *Book) Arrive(amount bitcoin.Amount, epoch uint64) (needsVotes bool) {
+	v := &b.volume
+	i := len(v.undated) - 1
+	for i >= 0 && v.undated[i].epoch >= awaitsLedger {
+		i--
+	}
+	if i < 0 && len(v.undated) == maxUndated {
+		v.joinSmallest()
+	}
+	if len(v.undated) < maxUndated && (i < 0 || v.undated[i].epoch != epoch) {
+		i, v.undated = len(v.undated), append(v.undated, undated{})
+	}
+	needsVotes = v.undated[i].epoch != epoch
+	v.undated[i] = undated{epoch: epoch, amount: v.undated[i].amount + amount}
+	return needsVotes
+}
+
+// Spend is [Book.Depart] for plans before 8. [Book.AwaitLedger] must follow in the same epoch.
 func (b *Book) Spend(amount bitcoin.Amount, epoch uint64) { b.volume.spend(amount, epoch) }
 
 func (v *volume) spend(amount bitcoin.Amount, epoch uint64) {
