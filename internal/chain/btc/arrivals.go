@@ -53,6 +53,7 @@ type arriving struct {
 
 	// The answer to a read may come after its transaction is buried. So one is shown only once a block or a later listing has had it.
 	shown, listed bool
+	early         bool // this signer has submitted it, and no listing has had it
 
 	inherited     bool   // it spends the predecessor's coins
 	spend         *spend // if it has ever been found to be the group's own
@@ -102,6 +103,9 @@ func (u *unburied) sightBlock(block *wire.MsgBlock) (paying []bitcoin.TxID) {
 }
 
 // relist takes a listing of the mempool, which is about to replace the last.
+//
+// A transaction of the group's passes for a deposit until its parents are read. So one is shown only once a listing that
+// had it is accounted for: the last one, or else this one in [unburied.follow].
 func (a *arrivals) relist(last *mempool, has map[bitcoin.TxID]standing, began time.Time) {
 	if a.listed && last.accounted() && len(last.cleared) == 0 {
 		a.primed, a.wholeAt = true, a.listedAt
@@ -112,11 +116,12 @@ func (a *arrivals) relist(last *mempool, has map[bitcoin.TxID]standing, began ti
 		t.listed = has[id] != 0
 		switch {
 		case t.shown:
-		case t.listed:
-			t.shown, a.changed = true, true
-		default:
+		case !t.listed:
 			a.forget(id)
+		case last.accounted() && !t.early:
+			t.shown, a.changed = true, true
 		}
+		t.early = false
 	}
 }
 
@@ -173,6 +178,9 @@ func (u *unburied) follow(id bitcoin.TxID, t *arriving, depth int64, own *spend)
 		if err := u.keepWatched(id, t, depth > 0); err != nil {
 			return err
 		}
+	}
+	if !t.shown && t.listed && (u.mempool.accounted() || u.candidates[id] == nil || own != nil) {
+		t.shown, a.changed = true, true
 	}
 	if depth == inMempool && t.shown && !t.listed {
 		depth = dropped

@@ -84,7 +84,9 @@ func (u *unburied) note(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
 // accept takes transactions that the node has accepted, so that they show before the mempool is next listed.
 func (u *unburied) accept(txs []*wire.MsgTx) (accepted []*candidate) {
 	for _, tx := range txs {
-		u.sight(tx)
+		if id, kept := u.sight(tx); kept && u.mempool.has[id] == 0 {
+			u.arrivals.txs[id].early = true
+		}
 		if id, kept := u.note(tx); kept {
 			u.mempool.has[id], accepted = read, append(accepted, u.candidates[id])
 		}
