@@ -122,6 +122,10 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Small bumps made the group's own child 120 times dearer](small-bumps-and-the-last-bid.md)
 - [A batch that was answered in another order stopped the signer](answers-in-any-order.md)
 - [Many groups used up a node's connections](shared-connections-to-a-node.md)
+- [An output that the nodes called dust locked the funds](the-nodes-dust-limit.md)
+- [One request too many for the floor held up all](one-request-too-many.md)
+- [Sharers were held below the floor one by one](sharers-below-the-floor.md)
+- [A child's change was listed as a deposit](a-child-before-its-parent.md)
 
 ## Ordering
 

@@ -1,7 +1,6 @@
 package btc
 
 import (
-	"cmp"
 	"time"
 
 	"quorate/internal/chain/btc/rpc"
@@ -40,13 +39,16 @@ func (a *adviser) refresh(n *Node) {
 
 // hear takes a node that gives no estimate to have none. The group then goes by the others.
 func (a *adviser) hear(told advice) {
-	floor := cmp.Or(told.Floor, a.fees.Floor)
-	if floor == 0 {
+	known := told.Fees
+	if known.Floor == 0 {
+		known = a.fees
+	}
+	if known.Floor == 0 {
 		a.unknown = told.err
 		return
 	}
-	a.fees, a.unknown = rpc.Fees{Floor: floor}, nil
+	a.fees, a.unknown = rpc.Fees{Floor: known.Floor, DustRises: known.DustRises}, nil
 	if told.Estimate > 0 {
-		a.fees.Estimate = max(told.Estimate, floor)
+		a.fees.Estimate = max(told.Estimate, known.Floor)
 	}
 }

@@ -1,10 +1,13 @@
 package btc_test
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/btcsuite/btcd/btcjson"
+	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
@@ -32,6 +35,19 @@ func TestWhatANodeSaysOfFees(t *testing.T) {
 				}
 				return u.Current
 			}))
+		})
+	}
+}
+
+func TestOnlyBtcdsDustLimitRisesWithItsFloor(t *testing.T) {
+	for name, likeBtcd := range map[string]bool{"Core": false, "btcd": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSigner(t)
+			found := s.check(func(f *fake) { f.likeBtcd, f.minFee = likeBtcd, 5 })
+			require.Equal(t, likeBtcd, strings.Contains(fmt.Sprint(found), "dust limit is 5 times"), found)
+			var told ledger.Update
+			must(t, s.follow(func(u ledger.Update) bool { told = u; return u.Current && u.FeeFloor == 5 }))
+			require.Equal(t, likeBtcd, told.DustRises)
 		})
 	}
 }

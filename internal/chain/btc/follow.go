@@ -185,6 +185,7 @@ func (s *stream) sendPending(v *view) error {
 
 func (s *stream) tell(v *view, u ledger.Update) error {
 	u.FeeRate, u.FeeFloor, u.Terms, s.fees = v.fees.Estimate, v.fees.Floor, s.terms(), v.fees
+	u.DustRises = v.fees.DustRises
 	u.Dispute, s.dispute = v.dispute, v.dispute
 	u.Prepared, s.prepared = v.prepared, v.prepared
 	return s.each(u)

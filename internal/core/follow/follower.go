@@ -42,6 +42,7 @@ type Follower struct {
 	terms             ledger.Terms
 	state             feedState
 	feeRate, feeFloor bitcoin.Amount
+	dustRises         bool
 	room              room.Level        // on the ledger node, when it was last heard
 	dispute, prepared string            // likewise
 	point             ledger.Point      // of the last entry kept
@@ -147,7 +148,7 @@ func (f *Follower) Observe(now time.Time, u ledger.Update) bool {
 			f.settle(report.Confirmed)
 		}
 	}
-	f.feeRate, f.feeFloor = u.FeeRate, u.FeeFloor
+	f.feeRate, f.feeFloor, f.dustRises = u.FeeRate, u.FeeFloor, u.DustRises
 	if f.stuck() && len(u.Entries) == 0 {
 		f.feeRate, f.feeFloor = 0, 0 // peers judge a feed by it
 	}

@@ -72,7 +72,12 @@ func (f *Follower) quote() bitcoin.Amount {
 	if !f.connected() {
 		return 0
 	}
-	return treasury.Quote(f.cfg.Status().Version, f.feeRate, f.feeFloor)
+	plan := f.cfg.Status().Version
+	quote := treasury.Quote(plan, f.feeRate, f.feeFloor)
+	if f.dustRises {
+		return treasury.QuoteDust(plan, quote)
+	}
+	return quote
 }
 
 // TakeNews puts what the ledger has shown into the signer's next block.

@@ -156,6 +156,8 @@ type Update struct {
 	FeeRate bitcoin.Amount
 	// FeeFloor is the least rate that a Bitcoin node takes. No advice is below it.
 	FeeFloor bitcoin.Amount
+	// DustRises says that the node's dust limit is the default times its floor.
+	DustRises bool
 	// Dispute says, unless it is empty, how an entry differs from the one that the group applied: see [Informed].
 	Dispute string
 	// Prepared is the wallet that the ledger was told to expect, once it is ready for that: see [Preparing].

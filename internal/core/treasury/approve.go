@@ -178,7 +178,7 @@ func (a *account) enact(change charter.Change) {
 	}
 	a.watchingLimit(func() {
 		a.rules.Enact(change)
-		a.wallet = walletOf(a.agreed.committee, a.number, a.rules.Policy())
+		a.wallet = a.walletUnder(a.rules.Policy())
 		a.useRate(a.rate)
 	})
 	if change.Successor != "" {

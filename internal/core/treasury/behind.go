@@ -33,7 +33,7 @@ func (a *account) previewBehind(change charter.Change) (sum charter.Sum, _ []req
 func (a *account) linesFreedUnder(next *rules.Book) []reason {
 	for r := range a.inLines(served[:]...) {
 		if !next.Permits(r.requester, r.key(), r.withdrawal()) {
-			return []reason{forVolume, forFunds, forLimit, forRoom, forFees, forFloor, forQuota, forOlder}
+			return []reason{forExcess, forVolume, forFunds, forLimit, forRoom, forFees, forFloor, forQuota, forOlder}
 		}
 	}
 	for r := range a.inLines(forVolume, forQuota) {

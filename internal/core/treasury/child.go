@@ -176,7 +176,7 @@ func (a *account) childAt(l, last *link, paid cost, rate, most bitcoin.Amount, p
 	if lacksCoins {
 		more = 0
 	}
-	passesLimit := most == ownChild && a.agreed.has(childrenPassLimit) // see limit.go
+	passesLimit := most == ownChild && rate == a.wantedRate() && a.agreed.has(childrenPassLimit) // see limit.go
 	switch {
 	case fee(1+more) > most:
 		return errPastBound

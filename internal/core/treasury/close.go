@@ -67,7 +67,7 @@ func (a *account) sweep(p *pass) {
 	}
 	price := a.wallet.Price(a.rate)
 	overhead := a.rate * (a.wallet.Frame + wallet.OutputSize(len(script)))
-	least := overhead + bitcoin.Dust(script)
+	least := overhead + a.wallet.DustOf(script)
 	tiny := wallet.TooSmall(1, wallet.OutputSize(len(script))) // no treasury's address is, but five may approve any
 	worthwhile := func() bool { return a.pool.Inputs(least, pool.Confirmed) <= wallet.MaxInputs }
 	for !tiny && a.sweeping() < maxSweeping && !a.full() && worthwhile() && !a.circular() {

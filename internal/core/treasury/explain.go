@@ -2,6 +2,7 @@ package treasury
 
 import (
 	"cmp"
+	"fmt"
 
 	"quorate/internal/core/request"
 )
@@ -19,6 +20,7 @@ const (
 var shortOf = [reasons]request.Code{
 	forFunds: request.CodeInsufficientFunds, forVolume: request.CodeVolumeLimit, forLimit: request.CodeVolumeLimit, forFees: request.CodeFeeLimit,
 	forQuota: request.CodeVolumeLimit, forOlder: request.CodeVolumeLimit, forRoom: request.CodeInsufficientFunds, forFloor: request.CodeFeeLimit,
+	forExcess: request.CodeInsufficientFunds,
 }
 
 // Holdup says why the next request to be planned has to wait, or returns "" if none does.
@@ -99,6 +101,8 @@ func (a *account) explainHeld(r *record) string {
 		return HeldPrefix + "it is larger than a whole volume limit, and is not paid unless the operators raise that (" + string(request.CodeVolumeLimit) + ")"
 	case barred == "" && r.reason() == forLimit:
 		return HeldPrefix + "with its fees it is larger than the whole volume limit, and is not paid unless the operators raise that, or those fees fall (" + string(lack) + ")"
+	case barred == "" && a.isDust(r):
+		return ReturningPrefix + fmt.Sprintf("once Bitcoin's nodes take it, which call less than %d satoshis to its address dust (%s)", a.wallet.DustOf(r.script), request.CodeAmountTooSmall)
 	case barred == "" && r.reason() == forFloor:
 		return ReturningPrefix + "once its bound on fees allows, since " + a.describeFloor() + " (" + string(lack) + ")"
 	case barred == "":

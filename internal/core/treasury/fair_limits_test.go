@@ -102,7 +102,7 @@ func (in *inspector) checkFees(f *fair, tx *bitcoin.Template, paid []uint64) err
 
 func (s *stall) checkVolume(f *fair, tx *bitcoin.Template, payees int) error {
 	sweep := payees == 0 && !bytes.Equal(tx.Outputs[0].Script, homeOf(f.World, tx.Treasury))
-	if !s.judged || sweep {
+	if !s.judged || sweep || passesLimit(f, tx, payees) {
 		return nil
 	}
 	last := outlay{int64(f.Epoch)*treasurytest.EpochMillis + f.jump, feeIn(tx)}
@@ -120,4 +120,17 @@ func (s *stall) checkVolume(f *fair, tx *bitcoin.Template, payees int) error {
 		return fmt.Errorf("%d has left treasury %d in a window, under a limit of %d", sum, tx.Treasury, s.policy.VolumeLimit)
 	}
 	return nil
+}
+
+// passesLimit reports whether a template is a child that needs no room in the volume limit. A fair has no bumps.
+func passesLimit(f *fair, tx *bitcoin.Template, payees int) bool {
+	if !f.has("bitcoin") || f.Version() < 8 || payees > 0 || len(tx.Outputs) > 1 {
+		return false
+	}
+	for n := range f.InFlight() {
+		if parent, _ := f.Template(n); parent.ID() == tx.Inputs[0].TxID {
+			return true
+		}
+	}
+	return false
 }

@@ -13,9 +13,10 @@ import (
 // has none can still be cancelled, or paid after a vote. So no template pays less than the floor of most nodes.
 //
 //   - While a treasury's own rate is below that, it plans nothing. Its policy's max_fee_rate can keep the rate down, and so
-//     can the funds or the volume that its admitted requests need.
+//     can the funds or the volume that its admitted requests need, unless those cover some of them: see excess.go.
 //   - A request whose own bound on fees allows no such rate is held, so that it holds up no other. New requests leave it its funds.
 //     It is reviewed when the floor falls, or the coins or the rules change. No request's move causes that, so it can't go round for ever.
+//     Those that may pool their bounds are released by each review, and held again if that fails: see pooled.go.
 
 // estimateShift is where a negative [Quote] has its estimate, above its floor.
 const estimateShift = 32
@@ -52,39 +53,56 @@ func (g *agreement) quoteIn(p *Payload) bitcoin.Amount {
 // floor is the least rate that most nodes take. It is zero on the simulated ledger.
 type floor struct {
 	rate   bitcoin.Amount
-	fellAt uint64 // the last epoch that lowered it
+	fellAt uint64         // the last epoch that lowered it
+	dust   bitcoin.Amount // how many times the default their dust limit is, or 0: see dust.go
 }
 
 var floorKey = paged.Key{Space: spaceBacklog, Part: partFloor}
 
 // followQuotes takes the medians of the members' estimates and of their floors.
-func (m *market) followQuotes(c *charter.Charter, epoch uint64) {
+func (g *agreement) followQuotes() {
+	m, c := &g.market, g.charter
 	estimates, floors := make([]bitcoin.Amount, 0, charter.MaxSize), make([]bitcoin.Amount, 0, charter.MaxSize)
+	scales := make([]bitcoin.Amount, 0, charter.MaxSize)
 	for _, quote := range m.rates {
 		estimate, floor := Unquote(quote)
+		var scale bitcoin.Amount
+		if g.has(dustFollowsNodes) {
+			floor, scale = splitDust(floor)
+		}
 		if estimate > 0 {
 			estimates = append(estimates, estimate)
 		}
 		if quote != 0 {
-			floors = append(floors, floor)
+			floors, scales = append(floors, floor), append(scales, scale)
 		}
 	}
 	m.estimate = median(c, m.estimate, estimates)
 	rate := median(c, m.floor.rate, floors)
 	if rate < m.floor.rate {
-		m.floor.fellAt = epoch
+		m.floor.fellAt = g.epoch
 	}
-	m.floor.rate = rate
+	m.floor.rate, m.floor.dust = rate, median(c, m.floor.dust, scales)
 }
 
 func (f *floor) save(s *paged.Store) {
-	if *f != (floor{}) {
-		s.Set(floorKey, appendNumbers(nil, uint64(f.rate), f.fellAt))
+	if *f == (floor{}) {
+		return
 	}
+	page := appendNumbers(nil, uint64(f.rate), f.fellAt)
+	if f.dust > 0 {
+		page = appendNumbers(page, uint64(f.dust))
+	}
+	s.Set(floorKey, page)
 }
 
 func (f *floor) load(s *paged.Store) {
-	s.ReadIfAny(floorKey, func(r *codec.Reader) { *f = floor{bitcoin.Amount(r.Uvarint()), r.Uvarint()} })
+	s.ReadIfAny(floorKey, func(r *codec.Reader) {
+		*f = floor{rate: bitcoin.Amount(r.Uvarint()), fellAt: r.Uvarint()}
+		if r.Len() > 0 {
+			f.dust = bitcoin.ReadAmount(r)
+		}
+	})
 }
 
 // nodesTake reports whether a template may pay this rate.
@@ -97,9 +115,17 @@ func (a *account) followFloor() {
 	}
 }
 
-// missesFloor reports whether a held request's bound on fees is too low for the floor, even if it had the pick of the coins.
+// missesFloor reports whether a held request is dust, or its bound on fees is too low for the floor, even if it had the pick
+// of the coins and of the other requests.
 func (a *account) missesFloor(c *candidate) bool {
-	return !a.nodesTake(relayRate) && a.keepsBound(c.held) && !a.affordable(c.bill, 0, a.agreed.market.floor.rate)
+	if a.isDust(c.held) {
+		return true
+	}
+	if a.nodesTake(relayRate) || !a.keepsBound(c.held) || a.affordable(c.bill, 0, a.agreed.market.floor.rate) {
+		return false
+	}
+	alone := a.backlog.line(forFloor).Len()+a.backlog.line(forRelease).Len() == 0
+	return alone || !a.mayPool(c.held, c.bill)
 }
 
 // BelowFloor says what waits because Bitcoin's nodes would not take its fee, or returns "" if nothing does.
@@ -107,8 +133,14 @@ func (a Account) BelowFloor() string {
 	switch held := a.backlog.line(forFloor).Len(); {
 	case a.paused():
 		return ""
-	case !a.nodesTake(a.rate) && (a.backlog.waiting+held > 0 || a.maySweepLater()):
+	case !a.nodesTake(a.rate) && (a.backlog.waiting+held > 0 || a.maySweepLater() || len(a.screening.returning) > 0):
 		return a.explainLowRate()
+	case a.backlog.line(forExcess).Len() > 0:
+		return fmt.Sprintf("the funds no longer cover %d admitted requests, since the least fee that Bitcoin's nodes take had risen; "+
+			"they are held until a deposit comes, fees fall, or they are cancelled", a.backlog.line(forExcess).Len())
+	case held > 0 && a.wallet.DustScale > 1:
+		return fmt.Sprintf("%s, and their dust limit is %d times the default; %d held requests are dust, or their bound on fees doesn't cover that rate; "+
+			"they wait until the nodes' minrelaytxfee falls, or they are cancelled", a.describeFloor(), a.wallet.DustScale, held)
 	case held > 0:
 		return fmt.Sprintf("%s, which the bound on fees of %d held requests doesn't cover; they wait until that falls, or the operators raise max_fee_percent",
 			a.describeFloor(), held)

@@ -71,6 +71,9 @@ func TestARateThatAFloorRaisedFallsWithIt(t *testing.T) {
 	}
 }
 
+// floorMask takes the mark of [treasury.QuoteDust] off a floor.
+const floorMask = 1<<31 - 1
+
 // watchFloor fails if a template pays less than the floor that all members quote.
 func watchFloor(t *testing.T, w *treasurytest.World) {
 	w.Planned = func(n uint64, tx *bitcoin.Template) {
@@ -82,7 +85,7 @@ func watchFloor(t *testing.T, w *treasurytest.World) {
 			fee -= out.Amount
 		}
 		size := bitcoin.Amount(w.Group.Charter.Wallet().VSize(len(tx.Inputs), tx.Outputs))
-		if _, floor := treasury.Unquote(w.FeeRate); fee < floor*size {
+		if _, floor := treasury.Unquote(w.FeeRate); fee < (floor&floorMask)*size {
 			t.Errorf("template %d pays %d for %d vbytes, under a floor of %d", n, fee, size, floor)
 		}
 	}
@@ -229,7 +232,7 @@ func TestASweepWaitsForTheFloor(t *testing.T) {
 // Floors come and go under load, beside a twin that is tried and restarted. Once they are gone, every request is paid.
 func TestRandomFloors(t *testing.T) {
 	var held, stopped int
-	for seed := range uint64(24) {
+	for seed := range uint64(*seeds * 3 / 5) {
 		edit := func(p *charter.Policy) {
 			p.ShareUpTo, p.MaxFeeRate = []int{0, 0, 7}[seed%3], []bitcoin.Amount{100, 500}[seed%2]
 			if seed%5 == 0 {
@@ -238,12 +241,20 @@ func TestRandomFloors(t *testing.T) {
 		}
 		rng, count := rand.New(rand.NewPCG(seed, 1)), []uint32{2, 6, 25, 64}[seed/2%4]
 		w, twin := onBitcoin(count, edit), onBitcoin(count, edit)
+		likeBtcd, scale := seed%36 >= 24, bitcoin.Amount(1)
 		watchFloor(t, w)
+		watchDust(t, w, &scale)
 		for w.ConfirmAfter = 20; w.Epoch < 600; {
 			stirOnBitcoin(w, rng)
 			if estimate, _ := treasury.Unquote(w.FeeRate); rng.IntN(20) == 0 {
 				floor := []bitcoin.Amount{1, 5, 20, 150}[rng.IntN(4)]
 				w.FeeRate = quote(max(estimate, floor)*bitcoin.Amount(rng.IntN(2)), floor)
+				if likeBtcd {
+					w.FeeRate = treasury.QuoteDust(treasury.Version, w.FeeRate)
+				}
+			}
+			if _, floor := treasury.Unquote(w.FeeRate); likeBtcd {
+				scale = max(floor&floorMask, 1)
 			}
 			in := w.Next()
 			twin.Next()
@@ -274,7 +285,10 @@ func TestRandomFloors(t *testing.T) {
 		if w.Busy() {
 			t.Errorf("seed %d: it never rests under the floor: %+v", seed, w.Summary())
 		}
-		w.FeeRate = 1
+		w.FeeRate, scale = 1, 1
+		if w.Settle(4000) && strings.Contains(w.First().BelowFloor(), "the funds no longer cover") { // others' fees have taken them
+			w.Deposit(w.Summary().Totals.Fees)
+		}
 		if !w.Settle(4000) || w.Summary().HeldRequests > 0 && seed%5 != 0 {
 			t.Errorf("seed %d: %+v", seed, w.Summary())
 		}

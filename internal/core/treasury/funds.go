@@ -73,7 +73,8 @@ func (a *account) spendable() bitcoin.Amount {
 		return 0
 	}
 	reserve := a.wallet.Margin(a.rate)
-	return max(a.pool.Worth()-a.backlog.claim(reserve)-a.backlog.line(forFloor).claim(reserve)-reserve, 0)
+	kept := a.backlog.line(forFloor).claim(reserve) + a.backlog.line(forExcess).claim(reserve)
+	return max(a.pool.Worth()-a.backlog.claim(reserve)-kept-reserve, 0)
 }
 
 // releasable is that for a held request, whose reserve may have paid for a fan-out already.

@@ -136,6 +136,8 @@ func (a *account) outdated(why reason, l *line) bool {
 	switch why {
 	case forFunds, forLimit:
 		return a.reasonForAmount(l.least) != why
+	case forExcess:
+		return l.least <= a.fundsForExcess()
 	case forRoom:
 		return a.hasRoomFor(one(l.least, true))
 	case forVolume:
@@ -196,6 +198,8 @@ func (a *account) reasonFor(c *candidate) (reason, guard) {
 		return forOlder, guard{}
 	case a.missesFloor(c):
 		return forFloor, guard{}
+	case a.isExcess(r):
+		return forExcess, guard{}
 	}
 	switch why, g := a.lackOf(c); {
 	case why == forCoins:

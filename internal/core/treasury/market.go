@@ -95,7 +95,7 @@ func (g *agreement) observe(in []Input) {
 			m.rates[member] = 0
 		}
 	}
-	m.followQuotes(c, g.epoch)
+	g.followQuotes()
 }
 
 // heardClocks returns those of the members who are not silent.

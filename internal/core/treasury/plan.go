@@ -104,12 +104,15 @@ func (a *account) outOfPatience(l reason) bool {
 // that line, and one that can't pay the nodes' floor is held, so they don't hold up those behind them.
 func (a *account) serve(l reason, p *pass) {
 	b, most := &a.backlog, 1
-	if l == forCoins {
+	if l == forCoins || l == forRelease && a.agreed.has(boundsPooled) {
 		most = a.shareUpTo()
 	}
 	for q := b.line(l); q.Len() > 0 && a.mayGoOn(p); {
 		r := a.records.get(q.Peek())
 		way := a.offer(&r, most, p)
+		if way == awaitFloor {
+			way = a.payPooled(&r, most, p)
+		}
 		if way == awaitCoins || way == mergeFirst && l == forMerge {
 			a.holdLine(l, &r, way, p)
 			a.letPass(l, p)
@@ -163,6 +166,10 @@ func (a *account) offer(r *record, most int, p *pass) way {
 		a.pay(p)
 		a.backlog.more = true
 		return awaitCoins
+	}
+	if a.isDust(r) {
+		a.pay(p)
+		return awaitFloor
 	}
 	if a.vets() {
 		return a.offerVetted(r, p)

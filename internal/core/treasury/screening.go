@@ -161,7 +161,7 @@ func (a *account) stallsReturn(s *Screened) bool {
 // returnable returns what a coin leaves after the fee of its return, or 0 if that is dust.
 func (a *account) returnable(amount bitcoin.Amount, script []byte, rate bitcoin.Amount) bitcoin.Amount {
 	left := amount - a.wallet.Price(rate).Fee - rate*(a.wallet.Frame+wallet.OutputSize(len(script)))
-	if left < bitcoin.Dust(script) {
+	if left < a.wallet.DustOf(script) {
 		return 0
 	}
 	return left

@@ -24,6 +24,7 @@ const (
 	partDeadlines uint16 = 0x211
 	partWindows   uint16 = 0x212
 	partFloor     uint16 = 0x218
+	partDust      uint16 = 0x219
 )
 
 func (l *line) struckKey(number uint64) paged.Key {

@@ -64,7 +64,7 @@ func (a *account) fanOut(need bitcoin.Amount, p *pass) {
 func (a *account) upkeepBudget() bitcoin.Amount {
 	budget := a.slack()
 	for _, why := range held {
-		if l := a.backlog.line(why); why == forVolume || why == forFloor || l.unseen > 0 {
+		if l := a.backlog.line(why); why == forVolume || why == forFloor || why == forExcess || l.unseen > 0 {
 			budget -= l.claim(a.wallet.Margin(a.rate))
 		}
 	}

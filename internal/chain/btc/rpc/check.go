@@ -201,11 +201,15 @@ func (k *checker) activity(ctx context.Context) (string, error) {
 }
 
 func (k *checker) feeFloor(ctx context.Context) (string, error) {
-	floor, err := k.floor(ctx)
+	floor, dustRises, err := k.floor(ctx)
 	if err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("it takes fee rates from %d a vbyte, so the policy's max_fee_rate must not be lower", floor.roundUp()), nil
+	detail := fmt.Sprintf("it takes fee rates from %d a vbyte, so the policy's max_fee_rate must not be lower", floor.roundUp())
+	if dustRises {
+		detail += fmt.Sprintf("; its dust limit is %d times the default, and smaller withdrawals are held", floor.roundUp())
+	}
+	return detail, nil
 }
 
 func (k *checker) feeEstimate(ctx context.Context) (string, error) {

@@ -14,6 +14,8 @@ import (
 type Fees struct {
 	Estimate bitcoin.Amount // 0 if it has none, and otherwise no lower than the floor
 	Floor    bitcoin.Amount // the least that it takes; 0 only with an error
+	// DustRises says that its dust limit is above the default, by as much as its floor is above 1. That is so for btcd.
+	DustRises bool
 }
 
 // blur is the part of a satoshi, in thousandths, that an estimate may lose. A market that clears at 1 is often estimated
@@ -31,9 +33,9 @@ func (r perThousand) roundUp() bitcoin.Amount { return bitcoin.Amount(r+999) / 1
 
 // Fees returns the node's floor, and its advice for confirming within some blocks. After an error, it returns what it has learnt.
 func (c *Client) Fees(ctx context.Context, blocks int) (Fees, error) {
-	floor, floorErr := c.floor(ctx)
+	floor, dustRises, floorErr := c.floor(ctx)
 	estimate, err := c.estimate(ctx, blocks)
-	fees := Fees{Floor: floor.roundUp()}
+	fees := Fees{Floor: floor.roundUp(), DustRises: dustRises}
 	if estimate > 0 && floor > 0 {
 		fees.Estimate = max(estimate-blur, floor).roundUp()
 	} else if estimate > 0 { // which may be just the floor
@@ -42,14 +44,13 @@ func (c *Client) Fees(ctx context.Context, blocks int) (Fees, error) {
 	return fees, errors.Join(floorErr, err)
 }
 
-// floor asks Core, whose floor rises while its mempool is full, and failing that btcd, whose floor is a setting.
-func (c *Client) floor(ctx context.Context) (perThousand, error) {
+// floor asks Core, whose floor rises while its mempool is full, and failing that btcd, whose floor is a setting that raises its dust limit too.
+func (c *Client) floor(ctx context.Context) (floor perThousand, dustRises bool, err error) {
 	var told struct{ MempoolMinFee, MinRelayTxFee, RelayFee *float64 }
-	err := c.Call(ctx, &told, "getmempoolinfo")
+	err = c.Call(ctx, &told, "getmempoolinfo")
 	if err == nil && told.MempoolMinFee == nil {
 		err = c.Call(ctx, &told, "getinfo")
 	}
-	var floor perThousand
 	for _, rate := range []*float64{told.MempoolMinFee, told.MinRelayTxFee, told.RelayFee} {
 		if rate != nil {
 			floor = max(floor, fromBitcoin(*rate), 1)
@@ -58,7 +59,7 @@ func (c *Client) floor(ctx context.Context) (perThousand, error) {
 	if err == nil && floor == 0 {
 		err = c.noAnswer("it names no least fee rate")
 	}
-	return floor, err
+	return floor, told.RelayFee != nil && floor.roundUp() > 1, err
 }
 
 // estimate returns 0 if the node has none. Core then leaves the rate out, or with -blocksonly refuses, as btcd does.

@@ -29,6 +29,8 @@ type Wallet struct {
 	Merging bitcoin.Amount // an input's share of a consolidation's overhead, and of spending its output
 	Dust    bitcoin.Amount // not a size: the least amount in an output to the wallet
 
+	DustScale bitcoin.Amount // how many times the default the nodes' dust limit is
+
 	keys    bitcoin.Wallet // a copy, so that it is fetched from memory with the rest
 	earlier [][]byte       // the treasury's homes in the wallets before that, by number
 }
@@ -44,11 +46,22 @@ func Of(present *bitcoin.Wallet, treasury uint32, addresses bool) *Wallet {
 
 // New returns the wallet of these keys.
 func New(keys *bitcoin.Wallet) *Wallet {
-	w := &Wallet{Input: bitcoin.Amount(keys.InputVSize()), Own: OutputSize(len(keys.Script())), Dust: bitcoin.Dust(keys.Script()), keys: *keys}
+	w := &Wallet{Input: bitcoin.Amount(keys.InputVSize()), Own: OutputSize(len(keys.Script())), Dust: bitcoin.Dust(keys.Script()), DustScale: 1, keys: *keys}
 	w.Frame = bitcoin.Amount(keys.VSize(1, nil)) - w.Input
 	w.Merging = (w.Frame+w.Own+w.Input)/(MergeInputs-1) + 1
 	return w
 }
+
+// WithDustScale returns the same wallet under another dust limit.
+func (w *Wallet) WithDustScale(scale bitcoin.Amount) *Wallet {
+	scaled := *w
+	scaled.DustScale = scale
+	scaled.Dust = scaled.DustOf(w.Script())
+	return &scaled
+}
+
+// DustOf returns the least amount in an output to a script.
+func (w *Wallet) DustOf(script []byte) bitcoin.Amount { return w.DustScale * bitcoin.Dust(script) }
 
 // Script returns the script that takes change.
 func (w *Wallet) Script() []byte { return w.keys.Script() }
@@ -103,7 +116,7 @@ func (w *Wallet) Margin(rate bitcoin.Amount) bitcoin.Amount { return w.Reserve(r
 func (w *Wallet) Check(t *bitcoin.Template, fee, rate bitcoin.Amount) error {
 	var outputs bitcoin.Amount
 	for _, o := range t.Outputs {
-		if outputs += OutputSize(len(o.Script)); o.Amount < bitcoin.Dust(o.Script) {
+		if outputs += OutputSize(len(o.Script)); o.Amount < w.DustOf(o.Script) {
 			return errors.New("an output is dust")
 		}
 	}

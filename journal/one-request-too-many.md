@@ -1,0 +1,18 @@
+# One request too many for the floor held up all
+
+**Found by** reading, and shown by a tester on btcd (`leads/14`). The floor rose until the funds covered 19 of 20 admitted requests, and none was paid.
+
+**Cause.** A treasury has one rate, which rose only if the whole backlog could bear it.
+
+**Fix.** Under `floorHoldsExcess`, the plan goes through the lines in order, keeps each request that fits the funds and the volume limit at the floor, and holds the rest. Those that lack funds stand in a new line, `forExcess`, whose claim new requests and upkeep respect. If not one request fits, nothing moves, so they are still paid at their old rate as soon as the floor falls.
+
+| tried or considered | result |
+|---|---|
+| Hold them in the line `forFunds` | That line keeps no claim, so later requests could take an acknowledged one's funds again and again. |
+| Hold only the newest | One large request at the front would still stop all. |
+
+**Cost.** The others' higher fees can leave a held request short after the floor has fallen, until a deposit comes. `TestRandomFloors` demanded that all are paid at the end, and now first deposits the run's fees if health says that.
+
+**What remains.** In one of 720 seeds of that test, new requests left a held one only tiny coins. It then waited for its bound on fees, in a line that keeps no claim, and lost its funds to later ones. It stayed held, and could be cancelled.
+
+**Tests.** `TestOneRequestTooManyForTheFloorHoldsUpNoOther` under both plans, and `TestOneRequestTooManyForTheVolumeLimitHoldsUpNoOther`. A copy of `TestAllFeaturesAtOnce` with random floors and dust limits passed 600 seeds.
