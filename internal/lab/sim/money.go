@@ -84,7 +84,7 @@ func (w *world) notePlanned(t *treasury.Treasury) {
 // isPlannedChild reports whether t only pays a fee, from an output of an earlier template.
 func (w *world) isPlannedChild(t *bitcoin.Template) bool {
 	isParent := func(out outflow) bool { return out.txid == t.Inputs[0].TxID }
-	return len(t.Outputs) == 1 && len(w.ledger.change(t)) == 1 && slices.ContainsFunc(w.check.books.outflows, isParent)
+	return len(t.Outputs) == 1 && len(w.ledger.change(t)) == 1 && slices.ContainsFunc(w.check.outflows, isParent)
 }
 
 // childFees returns what such children have cost in all.

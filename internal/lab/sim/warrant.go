@@ -69,7 +69,7 @@ func (w *world) mostVolume(treasury uint32, since time.Duration) (most bitcoin.A
 			most += slices.MaxFunc(r.versions, func(a, b *version) int { return cmp.Compare(a.amount, b.amount) }).amount + fee
 		}
 	}
-	return most + w.check.books.childFees()
+	return most + w.check.childFees()
 }
 
 // Signs in the reasons for leaving a request open.

@@ -207,7 +207,7 @@ func (k *checker) feeFloor(ctx context.Context) (string, error) {
 	}
 	detail := fmt.Sprintf("it takes fee rates from %d a vbyte, so the policy's max_fee_rate must not be lower", floor.roundUp())
 	if dustRises {
-		detail += fmt.Sprintf("; its dust limit is %d times the default, and smaller withdrawals are held", floor.roundUp())
+		return "", warn("%s; its dust limit is %d times the default, so set min_amount, or smaller withdrawals wait", detail, floor.roundUp())
 	}
 	return detail, nil
 }
