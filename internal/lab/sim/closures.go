@@ -31,6 +31,7 @@ type closures struct {
 	unrecorded bool                      // some wallet has closed under a plan that keeps no records
 	highest    int                       // no vote has been to close this wallet, or a later one
 	writtenOff [mostTreasuries]bitcoin.Amount
+	lastTotal  bitcoin.Amount // that was written off by the end of the last closing
 	taken      []takenCoin    // by the leavers
 	spends     []bitcoin.TxID // theirs
 }

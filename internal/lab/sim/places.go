@@ -86,7 +86,9 @@ func (w *world) noteStillOpen(n *node) {
 // checkGivenUp takes the last state of an era that closes wallets. It has given up no more than its vote names of what was known by then.
 func (w *world) checkGivenUp(below int, plan *treasury.Treasury) {
 	vote := plan.Closing().Amended - 1
-	known := w.closures.known[vote]
+	known, total := w.closures.known[vote], plan.Overview().Closed.WrittenOff.Amount
+	before := max(known.writtenOff, w.closures.lastTotal) // the vote may have begun during the previous closing
+	w.closures.lastTotal = total
 	if w.closures.unrecorded = w.closures.unrecorded || known.plan < recordingPlan; known.plan < recordingPlan || w.check.restored {
 		return
 	}
@@ -95,9 +97,9 @@ func (w *world) checkGivenUp(below int, plan *treasury.Treasury) {
 			w.closures.barred[script] = at
 		}
 	}
-	sum := plan.Overview().Closed.WrittenOff.Amount - known.writtenOff
+	sum := total - before
 	for _, d := range slices.Concat(w.uncredited(), w.ledger.unfed()) {
-		if known.coins[d.Outpoint] && d.at.Wallet() < below {
+		if known.coins[d.Outpoint] && d.at.Wallet() < below && d.at.Wallet() >= w.group.Committee.Previous().Open() {
 			sum += d.Amount
 		}
 	}

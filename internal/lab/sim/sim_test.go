@@ -34,7 +34,7 @@ var rare = []uint64{41, 45, 54, 105, 203, 219, 507, firstBacked + 10, firstBacke
 	firstLoans, firstLoans + 1, firstLoans + 2, firstLoans + 4, firstMany + firstLoans + 1, firstAged + firstLoans,
 	firstReplacing, firstReplacing + 3, firstReplacing + 500_001, firstBacked + firstReplacing + 1, firstMined + firstReplacing + 93,
 	firstRekeying + 1, firstRekeying + 8, firstMany + firstRekeying + 2, firstMined + firstRekeying + 3,
-	firstRekeying + 182, firstRekeying + 975_101, firstMany + firstRekeying + 101, firstMined + firstRekeying + 101, firstGrowingLate + 2, firstGrowingLate + 22,
+	firstRekeying + 182, firstRekeying + 975_101, firstMany + firstRekeying + 101, firstMined + firstRekeying + 101, firstGrowingLate + 2, firstGrowingLate + 22, firstGrowingLate + 103,
 	firstEnding + lendingFrom, firstManyBacked + firstEnding + lendingFrom,
 	firstEnding, firstEnding + 3, firstEnding + 6, firstEnding + 9, firstBacked + firstEnding + 111, firstManyBacked + firstEnding + 116, firstUpgraded + firstEnding + 1,
 	firstRolling, firstRolling + 1, firstRolling + 11, firstRolling + 19, firstRolling + 975_001, firstRolling + firstMany + 3, firstRolling + firstMined + 1}
