@@ -544,6 +544,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A move mislisted deposits if screening changed after the close](screening-changed-after-the-close.md)
 - [Frozen dust and written-off change kept a successor paused](leftovers-kept-a-successor-paused.md)
 - [An original folder that had missed a vote could not check a handover](an-older-original-could-not-check.md)
+- [The salvage's own list had a frozen deposit to credit](the-salvage-listed-a-frozen-deposit.md)
 - [`wallet close` took any objection for plan 7](any-objection-meant-plan-7.md)
 
 ## Upgrades and releases
@@ -660,6 +661,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A test took a restart for an empty cache](a-restart-fills-the-cache.md)
 - [The simulation's own limits failed its seeds](the-small-feed.md)
 - [Five seeds in which a fee seemed to pass its bound](five-seeds-whose-fees-seemed-too-high.md)
+- [The simulation charged one closing's write-off to the next](two-closings-in-a-row.md)
 - [A test read the feed before the collector had run](a-test-read-before-the-collector.md)
 - [A script read a fleet's old ports](a-script-read-the-old-ports.md)
 - [An earlier client met a test's mock](an-earlier-client-met-the-mock.md)

@@ -35,8 +35,7 @@ until 'quorate succession assign' settles it. That goes for a thief's payments t
 addresses in --foreign are left out only if the handover could not hold them all.
 
 It also writes treasury 0's policy, for the successor's charter, to HANDOVER.policy.toml.
-The folder may have missed a change, so every line of that is commented out, for the operators to confirm.
-HANDOVER.deposits.csv lists the ledger's deposits, also those that came while the group was dead.`,
+The folder may have missed a change, so every line of that is commented out, for the operators to confirm.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd.Context(), args[0], f.write) },
 	}
@@ -267,13 +266,10 @@ func (f *remainsFlags) write(ctx context.Context, path string, e evidence) error
 	if sum.Salvage == charter.FromFolders {
 		fmt.Fprintf(stdout, "checks    it takes %d from operators with original data folders; if fewer are left, salvage again with --few-folders\n", succession.Originals(f.seat.Charter))
 	}
-	if err := screening.ReadLedger(ctx, e.node, chain.Watch(e.node, f.seat.Charter), f.seat.Charter); err != nil {
-		return err
-	}
 	if screening.Any() {
 		fmt.Fprintln(stdout, "screening the successor's policy needs screen_deposits, even if only other treasuries than 0 have it")
 	}
-	return f.saveDeposits(ctx, e.node, path, &screening)
+	return nil
 }
 
 func (f *remainsFlags) check(ctx context.Context, path string, e evidence) error {

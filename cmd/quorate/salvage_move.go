@@ -185,6 +185,23 @@ func (f *moveFlags) keepFrozenApart(ctx context.Context, node ledger.Node, move 
 	return nil
 }
 
+// saveDeposits writes the list beside the move's file. One folder may have missed that the group screens. But then the
+// successor's charter shows that, or a signer who knows better keeps the move from being completed.
+func (f *moveFlags) saveDeposits(ctx context.Context, node ledger.Node, beside string) error {
+	path, count := beside+".deposits.csv", 0
+	err := salvage.DepositsFile.Write(path, func(to io.Writer) (err error) {
+		count, err = salvage.WriteDeposits(ctx, to, chain.Watch(node, f.seat.Charter), f.seat.Committee(), &f.screening)
+		return err
+	})
+	if err == nil {
+		fmt.Fprintf(stdout, "deposits  %d, in %s; the successor tells of none, so once the move is confirmed, credit those that the back end lacks\n", count, path)
+	}
+	if open := f.seat.Committee().Open(); err == nil && open > 0 {
+		fmt.Fprintf(stdout, "          the list begins with wallet %d, since the earlier ones are closed\n", open)
+	}
+	return err
+}
+
 // saveFrozen writes the list beside the move's file.
 func (f *moveFlags) saveFrozen(move *salvage.Move, beside string) error {
 	if !move.MayFreeze(&f.screening) && f.screening.Uncleared() == 0 {
@@ -306,7 +323,7 @@ func (f *moveFlags) sign(ctx context.Context, node ledger.Node, move *salvage.Mo
 	if err := move.Sign(ctx, coins, f.member(), f.secrets.WalletKeys()...); err != nil {
 		return err
 	}
-	if err := f.saveDeposits(ctx, node, path, &f.screening); err != nil { // after the coins were read, so that it has them all
+	if err := f.saveDeposits(ctx, node, path); err != nil { // after the coins were read, so that it has them all
 		return err
 	}
 	if err := f.saveFrozen(move, path); err != nil {

@@ -15,14 +15,12 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
-	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/succession"
-	"quorate/internal/ops/succession/salvage"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 )
@@ -245,22 +243,6 @@ func withWallets(ctx context.Context, node ledger.Node, ranges []ledger.Range, p
 		}
 	}
 	return ranges, err
-}
-
-// saveDeposits writes the list beside another file.
-func (f *stoppedSigner) saveDeposits(ctx context.Context, node ledger.Node, beside string, screening *salvage.Screening) error {
-	path, count := beside+".deposits.csv", 0
-	err := salvage.DepositsFile.Write(path, func(to io.Writer) (err error) {
-		count, err = salvage.WriteDeposits(ctx, to, chain.Watch(node, f.seat.Charter), f.seat.Committee(), screening)
-		return err
-	})
-	if err == nil {
-		fmt.Fprintf(stdout, "deposits  %d, in %s; the successor tells of none, so credit those that the back end lacks\n", count, path)
-	}
-	if open := f.seat.Committee().Open(); err == nil && open > 0 {
-		fmt.Fprintf(stdout, "          the list begins with wallet %d, since the earlier ones are closed\n", open)
-	}
-	return err
 }
 
 func (f *stoppedSigner) end() error {

@@ -293,8 +293,5 @@ func TestASalvageWithoutDataStopsAtAnySignOfALaterWallet(t *testing.T) {
 	salvage = append(byRekeyed, "--last-wallet", "1")
 	w.refuses("give that number as --closed-wallets", salvage...)
 	w.refuses("has closed only 0", append(salvage, "--closed-wallets", "1")...)
-	w.run(append(salvage, "--closed-wallets", "0")...)
-	deposits, err := os.ReadFile(filepath.Join(w.Dir, "handover.deposits.csv"))
-	w.must(err)
-	require.Contains(t, string(deposits), fmt.Sprint("\n0,3,", coin, ","))
+	require.Contains(t, w.run(append(salvage, "--closed-wallets", "0")...), fmt.Sprint("unspent   ", 11*coin, " "), "ten coins, and the one in wallet 1")
 }
