@@ -239,6 +239,8 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A newcomer under the leaver's name hid an exposed key](a-namesake-hid-an-exposed-key.md)
 - [An approver's card made her a requester](an-approvers-card.md)
 - [Voters were shown another wallet than the one that they voted for](a-vote-shown-under-another-committee.md)
+- [A listed approver could not reject under a delay](an-approver-could-not-reject.md)
+- [Waiting votes outlasted a new wallet](votes-outlasted-a-wallet.md)
 
 ## Reads and receipts
 
@@ -381,6 +383,8 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A recorded row took the outcome of another request with its id](anothers-row-under-an-own-id.md)
 - [A vote to resume read the treasuries one after another](a-resume-read-treasuries-in-turn.md)
 - [Three small wrong answers, and two false steps in the manual](small-wrong-answers-and-false-steps.md)
+- [A cancel that had lost said "In force"](a-lost-cancel-said-in-force.md)
+- [Five commands gave wrong answers](small-wrong-answers-of-commands.md)
 
 ## Storage and recovery
 
@@ -618,6 +622,8 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Health counted requests as unfunded that lacked only volume](exempt-requests-counted-as-unfunded.md)
 - [One rejection was blamed on many transactions](a-rejection-blamed-on-others.md)
 - [The page left out money, and offered old addresses](the-page-misled.md)
+- [A signer without its wallet key counted as able to sign](a-lost-key-still-counted.md)
+- [Some waits showed in neither health nor an alert](waits-that-showed-nowhere.md)
 
 ## Set-up, processes and fleets
 

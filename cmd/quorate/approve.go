@@ -56,8 +56,8 @@ func reviewing(cmd *cobra.Command, f *verdict) *cobra.Command {
 				return err
 			}
 		}
-		if now.Policy != nil && !f.dryRun && !mayReview(s, now.Policy) { // a signed verdict would count if the key were listed later
-			return request.Errorf(request.CodeForbidden, "key", "the policy in force takes no approvals or rejections from this key, so nothing was signed")
+		if now.Policy != nil && !f.dryRun && !mayReview(s, now.Policy, f.refuses) { // a signed verdict would count if the key were listed later
+			return request.Errorf(request.CodeForbidden, "key", "the policy in force doesn't let this key %s, so nothing was signed", f.verb)
 		}
 		r, err := ask(ctx, s, func(ctx context.Context) (client.Result, error) { return f.give(ctx, s, args[0]) })
 		if isUnknown(r) {
@@ -67,8 +67,11 @@ func reviewing(cmd *cobra.Command, f *verdict) *cobra.Command {
 	})
 }
 
-func mayReview(s session, p *charter.Policy) bool {
+func mayReview(s session, p *charter.Policy, rejects bool) bool {
 	_, may := s.Committee().Approver(p, s.PublicKey())
+	if rejects {
+		return may && p.TakesRejections()
+	}
 	return may && p.Approvals > 0
 }
 

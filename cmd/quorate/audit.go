@@ -31,7 +31,7 @@ With --treasury NAME.all and an operator's key, it audits every treasury of the 
 		Args: cobra.NoArgs,
 	}
 	export := cmd.Flags().String("export", "", "write every request to this CSV `file`")
-	root.AddCommand(withSession(cmd, asAuditor, func(ctx context.Context, s session, _ []string) error {
+	root.AddCommand(withSession(cmd, asAuditor, ofOneTreasury(func(ctx context.Context, s session, _ []string) error {
 		if err := checkSeesAll(ctx, s); err != nil {
 			return err
 		}
@@ -55,7 +55,7 @@ With --treasury NAME.all and an operator's key, it audits every treasury of the 
 			return classify(err)
 		}
 		return printReconciliation(s, report)
-	}))
+	})))
 }
 
 // checkSeesAll refuses a requester's key early, if the rules show other requesters, whose payments it can't list.

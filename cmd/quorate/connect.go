@@ -130,6 +130,8 @@ type session struct {
 	*clientFlags
 	config client.Config
 	whose  string // see [session.forEveryone]
+
+	hasSpareKey bool // see [clientFlags.withKey]
 }
 
 // withSession gives cmd the client flags, and runs work once connected. Without --key it uses the
@@ -148,28 +150,55 @@ func withSession(cmd *cobra.Command, keyFiles []string, work func(ctx context.Co
 		}
 		f.receipts, _ = flags.GetBool(receiptFlag) // most commands don't offer it
 		f.json = f.json || f.receipts
-		s, err := f.connect(keyFiles)
-		if err != nil {
-			return err
-		}
-		defer s.Close()
-		s.findSeat(cmd.Context())
-		return s.explainUnknownKey(work(untilHangup(cmd.Context()), s, args), slices.Equal(keyFiles, asOperator))
+		return f.withKey(keyFiles, func(s session) error {
+			s.findSeat(cmd.Context())
+			return s.explainUnknownKey(work(untilHangup(cmd.Context()), s, args), slices.Equal(keyFiles, asOperator))
+		})
 	}
 	return cmd
 }
 
+// withKey runs work in a session. A command that only reads goes on to the folder's next key if the signers don't know one,
+// as a new reader's or requester's before the vote for it.
+func (f *clientFlags) withKey(keyFiles []string, work func(session) error) error {
+	var spare []string
+	if f.key == "" && slices.Equal(keyFiles, asReader) {
+		spare = slices.DeleteFunc(slices.Clone(keyFiles), func(name string) bool { return !exists(filepath.Join(f.dir, name)) })
+		spare = spare[min(1, len(spare)):]
+	}
+	for {
+		s, err := f.connect(keyFiles)
+		if err != nil {
+			return err
+		}
+		s.hasSpareKey = len(spare) > 0
+		err = work(s)
+		s.Close()
+		if !s.hasSpareKey || !isUnknownKey(err) {
+			return err
+		}
+		next := filepath.Join(f.dir, spare[0])
+		fmt.Fprintf(os.Stderr, "The signers don't know the key in %s, so this uses %s.\n", f.key, next)
+		f.key, spare = next, spare[1:]
+	}
+}
+
+func isUnknownKey(err error) bool {
+	no, answered := errors.AsType[*client.Error](err)
+	return answered && no.Code == client.CodeUnknownRequester
+}
+
 // explainUnknownKey adds what the chain of eras says of a key that the signers don't know.
 func (s session) explainUnknownKey(err error, needsSeat bool) error {
-	switch no, answered := errors.AsType[*client.Error](err); {
-	case !answered || no.Code != client.CodeUnknownRequester:
+	switch {
+	case !isUnknownKey(err):
 		return err
 	case s.Committee().Retired(s.PublicKey()):
 		return fmt.Errorf("%w. A change of members has retired the identity in %s; name the present key file with --key", err, s.key)
 	case needsSeat:
 		return fmt.Errorf("%w. The key in %s has no seat in the group; a newcomer's counts only once the vote for it has taken effect", err, s.key)
 	}
-	return err
+	return fmt.Errorf("%w. That is the key in %s", err, s.key)
 }
 
 func (f *clientFlags) bindRollCall(cmd *cobra.Command) { rollCallFlag(cmd, &f.rollCall) }

@@ -19,6 +19,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/core/replica"
+	"quorate/internal/identity/charter"
 	"quorate/internal/ops/members"
 	"quorate/internal/server/api/wire"
 )
@@ -39,20 +40,65 @@ the group's at its latest epoch, and stands still while it is idle.`,
 		const pause = 100 * time.Millisecond
 		for deadline := time.Now().Add(s.timeout); ; time.Sleep(pause) {
 			reports := askHealth(ctx, s)
-			if !*wait || s.verdict(reports) == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			refusal := refusalOf(s.Charter(), reports)
+			switch over := !*wait || ctx.Err() != nil || time.Now().After(deadline); {
+			case refusal != nil && (over || s.hasSpareKey):
+				return refusal
+			case over || s.verdict(reports) == nil:
 				return printHealth(s, reports)
 			}
 		}
 	})
 }
 
-// noAnswer is the phase of a signer that gave none.
-const noAnswer = "no-answer"
+// These stand in for the phase of a signer that has not told it.
+const (
+	noAnswer    = "no-answer"
+	refusedCall = "refused" // it is up, and has refused the key or the treasury
+)
 
 type healthReport struct {
 	Name string `json:"name"`
 	client.Health
+
+	refusal *client.Error
 }
+
+// reportOf takes a signer's answer, or the lack of one.
+func reportOf(seat int, name string, health client.Health, err error) healthReport {
+	if err == nil {
+		return healthReport{Name: name, Health: health}
+	}
+	r := healthReport{Name: name, Health: client.Health{Member: seat, Phase: noAnswer, Detail: err.Error()}}
+	if no, answered := errors.AsType[*client.Error](err); answered && no.Final() {
+		r.Phase, r.refusal = refusedCall, no
+	}
+	return r
+}
+
+// told reports whether the signer has said how it is.
+func (r healthReport) told() bool { return r.Phase != noAnswer && r.Phase != refusedCall }
+
+// refusalOf returns why the group tells the caller nothing, if no signer is ready to, and more refuse alike than may lie.
+func refusalOf(c *charter.Charter, reports []healthReport) error {
+	if slices.ContainsFunc(reports, func(r healthReport) bool { return r.Ready }) {
+		return nil
+	}
+	alike := map[client.Code]int{}
+	for _, r := range reports {
+		if r.refusal == nil {
+			continue
+		}
+		alike[r.refusal.Code]++
+		if alike[r.refusal.Code] > c.Liars() {
+			return fmt.Errorf("the signers that answer have refused this call, so their health is not known: %w", r.refusal)
+		}
+	}
+	return nil
+}
+
+// atWork reports whether the signer is ready, or signs while it makes up a lag.
+func (r healthReport) atWork() bool { return r.Ready || r.Signing && r.Phase == "catching-up" }
 
 // askHealth returns a report for each seat, of the latest members that any signer can prove.
 func askHealth(ctx context.Context, s session) []healthReport {
@@ -92,10 +138,7 @@ func eachHealth(ctx context.Context, s session, patience time.Duration) iter.Seq
 				if err != nil && ctx.Err() != nil {
 					err = errors.New("it did not answer in time")
 				}
-				if err != nil {
-					health = client.Health{Member: i, Phase: noAnswer, Detail: err.Error()}
-				}
-				reports[i] = healthReport{member.Name, health}
+				reports[i] = reportOf(i, member.Name, health, err)
 				answered <- i
 			}()
 		}
@@ -203,6 +246,11 @@ func printHealth(s session, reports []healthReport) error {
 		printMoves(movesOf(c, reports))
 		printClosed(c, reports)
 	}
+	if !s.json && !s.namesOneTreasury() {
+		for _, stall := range slices.Concat(commonTo(s.Charter(), reports, otherStallsIn), commonTo(s.Charter(), reports, delaysIn)) {
+			fmt.Fprintf(stdout, "%s: %s.\n", printable(stall.Cause), printable(stall.Reason))
+		}
+	}
 	if warning := s.Committee().Shortfall(); warning != "" {
 		fmt.Fprintf(os.Stderr, "Warning: %s.\n", warning)
 	}
@@ -211,10 +259,13 @@ func printHealth(s session, reports []healthReport) error {
 
 // verdict passes over the closure of a whole group, which must go on running for late deposits, and be watched like any other.
 func (s session) verdict(reports []healthReport) error {
-	if s.Number() == client.All || s.Number() == 0 && !strings.HasSuffix(s.treasury, ".0") {
+	if !s.namesOneTreasury() {
 		reports = slices.Clone(reports)
 		for i, r := range reports {
 			reports[i].Stalls = slices.DeleteFunc(slices.Clone(r.Stalls), isClosure)
+			if s.Number() == client.All {
+				reports[i].Stalls = append(reports[i].Stalls, r.OtherStalls...)
+			}
 		}
 	}
 	return healthVerdict(s.Committee(), reports)
@@ -234,29 +285,26 @@ func printable(text string) string {
 // than may lie.
 func healthVerdict(committee *client.Committee, reports []healthReport) error {
 	c := committee.Charter
-	ready, troubled, votes := 0, 0, map[string]int{}
+	ready, troubled := 0, 0
 	for _, r := range reports {
-		if !r.Ready {
-			continue
-		}
-		ready++
-		troubled += min(len(r.Stalls), 1)
-		causes := map[string]bool{}
-		for _, stall := range r.Stalls {
-			causes[stall.Cause] = true
-		}
-		for cause := range causes {
-			votes[cause]++
+		if r.Ready {
+			ready++
+			troubled += min(len(r.Stalls), 1)
 		}
 	}
-	maps.DeleteFunc(votes, func(cause string, n int) bool {
-		return n < c.WeakQuorum() || cause == string(replica.Unbacked) || cause == string(replica.Misread)
-	})
+	var causes []string
+	for _, stall := range commonTo(c, reports, func(r healthReport) []wire.Stall { return r.Stalls }) {
+		if stall.Cause != string(replica.Unbacked) && stall.Cause != string(replica.Misread) {
+			causes = append(causes, stall.Cause)
+		}
+	}
 	switch idle := neglectful(committee, reports); {
-	case len(votes) > 0:
-		return fmt.Errorf("payments are stalled: %s", strings.Join(slices.Sorted(maps.Keys(votes)), ", "))
+	case len(causes) > 0:
+		return fmt.Errorf("payments are stalled: %s", strings.Join(causes, ", "))
 	case len(idle) > 0:
 		return fmt.Errorf("up, but not doing their part: %s", strings.Join(idle, ", "))
+	case slices.ContainsFunc(reports, func(r healthReport) bool { return r.refusal != nil }):
+		return fmt.Errorf("%d of %d signers say that they are ready, and some have refused to say; payments need %d", ready, len(reports), c.Quorum())
 	case ready < len(reports):
 		return fmt.Errorf("%d of %d signers are ready, and payments need %d", ready, len(reports), c.Quorum())
 	case troubled > 0:
@@ -267,6 +315,31 @@ func healthVerdict(committee *client.Committee, reports []healthReport) error {
 		return errors.New("a signer's check of its own signatures has failed")
 	}
 	return nil
+}
+
+func delaysIn(r healthReport) []wire.Stall      { return r.Delays }
+func otherStallsIn(r healthReport) []wire.Stall { return r.OtherStalls }
+
+// commonTo returns, by cause, those of a list that more ready signers give than may lie. Each has the middle one of their reasons.
+func commonTo(c *charter.Charter, reports []healthReport, list func(healthReport) []wire.Stall) (common []wire.Stall) {
+	reasons := map[string]map[int]string{} // by cause and seat
+	for seat, r := range reports {
+		if !r.Ready {
+			continue
+		}
+		for _, stall := range list(r) {
+			if reasons[stall.Cause] == nil {
+				reasons[stall.Cause] = map[int]string{}
+			}
+			reasons[stall.Cause][seat] = stall.Reason
+		}
+	}
+	for _, cause := range slices.Sorted(maps.Keys(reasons)) {
+		if said := slices.Sorted(maps.Values(reasons[cause])); len(said) >= c.WeakQuorum() {
+			common = append(common, wire.Stall{Cause: cause, Reason: said[len(said)/2]})
+		}
+	}
+	return common
 }
 
 // neglectful returns the members that are overdue with some duty, by the word of more signers than may lie.

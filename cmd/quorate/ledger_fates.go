@@ -6,14 +6,14 @@ import (
 	"maps"
 	"slices"
 
-	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/audit/live"
 )
 
-// The ledger can't tell whether a deposit to a closed wallet came before the closing point. Only the group's records can.
+// The chain of eras says from where on the ledger a wallet is closed. A deposit before that may still have come after the closing
+// point, which only the group's records can tell.
 
 // A fate is what the group has made of a deposit to a wallet that is closed. The zero value says that it took it.
 type fate int
@@ -23,93 +23,84 @@ const (
 	fateUnknown
 )
 
-// fates has those of the deposits that a group has not credited.
-type fates struct {
-	of      map[string]fate
-	applied client.Balance // from before the lists were read
-}
-
-// askFates asks a group about its deposits to closed wallets. In a wallet that has closed, all that is set aside will be uncredited.
-func (ff *fateFinder) askFates(ctx context.Context) error {
-	s, err := ff.flags.connect(asReader)
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	if ff.fates.applied, err = ask(ctx, s, s.Balance); err != nil {
-		return err
-	}
-	ctx, alive, stop := s.patient(ctx)
-	defer stop()
-	lists, err := live.ReadUncredited(ctx, s, alive)
-	for coin := range lists.Records {
-		ff.fates.of[coin] = fateUncredited
-	}
-	if err != nil || !lists.Unrecorded {
-		return err
-	}
-	coins, err := ff.closedCoins(ctx, alive)
-	if err != nil {
-		return err
-	}
-	for _, treasury := range slices.Sorted(maps.Keys(coins)) {
-		missing, err := lists.Missing(ctx, s.Treasury(treasury), treasury)
-		if err != nil {
-			return err
-		}
-		found, err := lists.FindUnrecorded(ctx, s.Treasury(treasury), missing, coins[treasury], alive)
-		if err != nil {
-			return err
-		}
-		for _, c := range found {
-			ff.fates.of[c.Text()] = fateUncredited
-		}
-		alive()
-	}
-	return nil
-}
-
-// unseen reports whether the group had yet to apply an entry when its records were read. It credits no closed wallet in that.
-func (f *fates) unseen(e ledger.Entry) bool {
-	if e.Height > 0 { // on Bitcoin the command numbers the entries in its own way
-		return e.Height > f.applied.Height
-	}
-	return e.Position > f.applied.Position
-}
-
 // fateFinder asks the group only once the ledger has shown a deposit to a closed wallet.
 type fateFinder struct {
 	flags   *clientFlags
 	members *charter.Committee
 	feed    ledger.Ledger
 
-	fates *fates
-	err   error
+	uncredited map[string]bool // by coin, as far as the group's lists show; nil until it is asked
+	err        error
 }
 
 func (ff *fateFinder) find(ctx context.Context, e ledger.Entry, d ledger.Deposit, coin bitcoin.Coin) fate {
 	closed := d.Place().Wallet() < ff.members.Open()
-	if ff.fates == nil && closed {
-		ff.fates = &fates{of: map[string]fate{}}
-		ff.err = ff.askFates(ctx)
+	if ff.uncredited == nil && closed {
+		ff.uncredited = map[string]bool{}
+		ff.err = ff.flags.withKey(asReader, func(s session) error {
+			ctx, alive, stop := s.patient(ctx)
+			defer stop()
+			return ff.readLists(ctx, s, func(n uint32) live.Lists { return s.Treasury(n) }, alive)
+		})
 	}
 	switch {
 	case !closed:
 		return 0
 	case ff.err != nil:
 		return fateUnknown
-	case ff.fates.unseen(e):
+	case ff.afterClosure(e, d) || ff.uncredited[coin.Text()]:
 		return fateUncredited
 	}
-	return ff.fates.of[coin.Text()]
+	return 0
 }
 
-func (ff *fateFinder) closedCoins(ctx context.Context, alive func()) (map[uint32][]bitcoin.Coin, error) {
+// afterClosure reports whether the group can have applied a deposit only after its wallet had closed, if it has yet.
+func (ff *fateFinder) afterClosure(e ledger.Entry, d ledger.Deposit) bool {
+	point := e.Position
+	if ff.members.Charter.OnBitcoin() { // there the command numbers the entries in its own way
+		point = e.Height
+	}
+	return slices.ContainsFunc(ff.members.Closures(), func(c charter.Closure) bool { return d.Place().Wallet() < c.Below && point >= c.From })
+}
+
+// readLists finds the earlier deposits that were not credited. In a wallet that has closed, all that is set aside will be uncredited.
+func (ff *fateFinder) readLists(ctx context.Context, all live.Lists, of func(treasury uint32) live.Lists, alive func()) error {
+	lists, err := live.ReadUncredited(ctx, all, alive)
+	for coin := range lists.Records {
+		ff.uncredited[coin] = true
+	}
+	// On the simulated ledger, plan 7 credited all before the closure's position. On Bitcoin it may have met an earlier block later.
+	if err != nil || !lists.Unrecorded || !ff.members.Charter.OnBitcoin() {
+		return err
+	}
+	coins, err := ff.earlierCoins(ctx, alive)
+	if err != nil {
+		return err
+	}
+	for _, treasury := range slices.Sorted(maps.Keys(coins)) {
+		missing, err := lists.Missing(ctx, of(treasury), treasury)
+		if err != nil {
+			return err
+		}
+		found, err := lists.FindUnrecorded(ctx, of(treasury), missing, coins[treasury], alive)
+		if err != nil {
+			return err
+		}
+		for _, c := range found {
+			ff.uncredited[c.Text()] = true
+		}
+		alive()
+	}
+	return nil
+}
+
+// earlierCoins returns each treasury's deposits to closed wallets that are not [fateFinder.afterClosure].
+func (ff *fateFinder) earlierCoins(ctx context.Context, alive func()) (map[uint32][]bitcoin.Coin, error) {
 	coins := map[uint32][]bitcoin.Coin{}
 	return coins, eachDeposit(ctx, ff.feed, numberingOf(ff.members.Charter), 0, func(e ledger.Entry, d ledger.Deposit) error {
 		alive()
 		closed := d.Place().Wallet() < ff.members.Open() && e.Position > ff.members.Charter.Opening.Position
-		if closed && ff.flags.covers(d.Treasury) && !ff.fates.unseen(e) {
+		if closed && ff.flags.covers(d.Treasury) && !ff.afterClosure(e, d) {
 			coins[d.Treasury] = append(coins[d.Treasury], d.Coins...)
 		}
 		return nil

@@ -174,10 +174,11 @@ func (v *vote) checkLoaded(ctx context.Context, t *directory.Treasury, p *charte
 }
 
 // checkStaying waits for no signer once enough have answered. Until then it waits as for any call, since a slow signer is no absent one.
+// Nor is one that signs, though it is behind just now: the era ends only once enough of them are level.
 func (v *vote) checkStaying(ctx context.Context, p *charter.Replacement, unloaded []int) (err error) {
 	working := make([]bool, v.Charter().Size())
 	for seat, r := range eachHealth(ctx, v.session, v.timeout) {
-		working[seat] = r.Ready && !slices.Contains(unloaded, seat)
+		working[seat] = r.atWork() && !slices.Contains(unloaded, seat)
 		if err = members.CheckStaying(v.Committee(), p, working); err == nil {
 			break
 		}
@@ -212,6 +213,16 @@ func (v *vote) castReplacement(ctx context.Context, expires time.Time) error {
 		v.done, err = true, nil
 	}
 	return err
+}
+
+// standsInHistory reads the group's changes since the vote's version, for [review.Stands].
+func (v *vote) standsInHistory(ctx context.Context) (bool, error) {
+	var since []client.Amendment
+	err := v.eachChange(ctx, v.change.Version, func(m client.Amendment) error {
+		since = append(since, m)
+		return nil
+	})
+	return err == nil && review.Stands(v.change, since), err
 }
 
 // seatingPatience is how long the last voter waits to see its change take effect.

@@ -22,9 +22,10 @@ type seatReport struct {
 	Name     string  `json:"name"`
 	Identity string  `json:"identity"`
 	Signs    bool    `json:"signs"`         // it has a key of every open wallet
-	Oldest   int     `json:"oldest_wallet"` // that it can sign for; above the present one if there is none
+	Oldest   int     `json:"oldest_wallet"` // that its seat holds; above the present one if there is none
 	Phase    string  `json:"phase"`
-	Era      *uint64 `json:"era"` // nil without an answer
+	Era      *uint64 `json:"era"`                       // nil without an answer
+	Missing  []int   `json:"missing_wallets,omitempty"` // whose keys its signer should have, and has not loaded
 }
 
 func membersShowCommand() *cobra.Command {
@@ -57,7 +58,7 @@ func membersShowCommand() *cobra.Command {
 			return nil
 		}
 		return printJSON(map[string]any{
-			"members": seats, "since_era": c.Era(), "holders": len(c.Holders(c.Open())), "exposed": c.Exposed(c.Open()),
+			"members": seats, "since_era": c.Era(), "holders": wallets[c.Open()].Holders, "exposed": c.Exposed(c.Open()),
 			"written_off": middleOf(c, reports, writtenOffIn), "uncredited": middleOf(c, reports, uncreditedIn), "closure_awaits": closureAwaits(c, reports),
 			"wallet": c.Wallet().Number(), "wallets": wallets, "closing": told.Closing, "pending": append([]wire.PendingChange{}, told.PendingAmendments...),
 			"moves": movesOf(c, reports),
@@ -68,8 +69,11 @@ func membersShowCommand() *cobra.Command {
 func seatsOf(c *client.Committee, reports []healthReport) (seats []seatReport) {
 	for seat, r := range reports {
 		card := c.Card(seat)
-		report := seatReport{Name: card.Name, Identity: hex.EncodeToString(card.Identity), Signs: c.HoldsAll(seat), Oldest: c.Oldest(seat), Phase: r.Phase}
-		if r.Phase != noAnswer {
+		report := seatReport{
+			Name: card.Name, Identity: hex.EncodeToString(card.Identity), Phase: r.Phase,
+			Signs: c.HoldsAll(seat) && len(r.MissingWallets) == 0, Oldest: c.Oldest(seat), Missing: r.MissingWallets,
+		}
+		if r.told() {
 			report.Era = &r.Era
 		}
 		seats = append(seats, report)
@@ -83,8 +87,11 @@ func printSeats(c *client.Committee, seats []seatReport) {
 		if seat.Era != nil {
 			state = fmt.Sprintf("era %d, %s", *seat.Era, state)
 		}
-		if !seat.Signs {
+		if !c.HoldsAll(i) {
 			state += "; " + members.Holding(c, i)
+		}
+		for _, wallet := range seat.Missing {
+			state += fmt.Sprintf("; its signer has not loaded its key of wallet %d", wallet)
 		}
 		fmt.Fprintf(stdout, "%s: %s; identity %s\n", seat.Name, state, seat.Identity)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"quorate/client"
 	"quorate/internal/ops/members"
@@ -22,7 +23,7 @@ type walletReport struct {
 
 func walletsOf(c *client.Committee, reports []healthReport) (wallets []walletReport) {
 	for n, w := range c.Wallets() {
-		report := walletReport{Wallet: n, Closed: n < c.Open(), Holders: len(c.Holders(n)), Exposed: c.Exposed(n)}
+		report := walletReport{Wallet: n, Closed: n < c.Open(), Holders: countHolders(c, reports, n), Exposed: c.Exposed(n)}
 		if !report.Closed {
 			report.Address = w.Address()
 		}
@@ -36,6 +37,11 @@ func walletsOf(c *client.Committee, reports []healthReport) (wallets []walletRep
 		wallets = append(wallets, report)
 	}
 	return wallets
+}
+
+// countHolders leaves out the members whose signers say that they lack the wallet's key.
+func countHolders(c *client.Committee, reports []healthReport, wallet int) int {
+	return len(slices.DeleteFunc(c.Holders(wallet), func(seat int) bool { return slices.Contains(reports[seat].MissingWallets, wallet) }))
 }
 
 func writtenOffIn(r healthReport) *wire.Holding { return &r.WrittenOff }

@@ -31,7 +31,7 @@ func statusCommand() *cobra.Command {
 	whose := cmd.Flags().String("requester", "", "with an operator's or a reader's key, the `name` whose ids these are")
 	cmd.MarkFlagsMutuallyExclusive("requester", "via")
 	offerReceipts(cmd)
-	return withSession(cmd, asReader, func(ctx context.Context, s session, args []string) error {
+	show := func(ctx context.Context, s session, args []string) error {
 		ids := append(*flagged, args...)
 		if len(ids) == 0 {
 			return usageError("name a request with --id")
@@ -60,12 +60,18 @@ func statusCommand() *cobra.Command {
 			err = errors.Join(err, requireReceipt(s, r))
 		}
 		return err
+	}
+	return withSession(cmd, asReader, func(ctx context.Context, s session, args []string) error {
+		if *via != "" { // it must work without a quorum
+			return show(ctx, s, args)
+		}
+		return ofOneTreasury(show)(ctx, s, args)
 	})
 }
 
 func balanceCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "balance", Short: "Show the treasury's money and work", Args: cobra.NoArgs}
-	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+	return withSession(cmd, asReader, ofOneTreasury(func(ctx context.Context, s session, _ []string) error {
 		if s.Number() == client.All {
 			return usageError("a balance belongs to one treasury: name its number, or see 'quorate treasury list'")
 		}
@@ -96,7 +102,7 @@ fee rate   %d satoshis a vbyte
 			_, err = fmt.Fprintf(stdout, "frozen     %d satoshis, in %d deposits that are in no other figure\n", b.Frozen, b.FrozenCoins)
 		}
 		return err
-	})
+	}))
 }
 
 func listCommand() *cobra.Command {
@@ -109,7 +115,7 @@ func listCommand() *cobra.Command {
 	timeFlag(cmd, &query.Since, "since", "only requests received at this `time` or date or later, and those with no time that may have been")
 	cmd.Flags().BoolVar(&query.Newest, "newest", false, "list the newest first")
 	limit := cmd.Flags().Uint("limit", 100, "the most to list; 0 lists all")
-	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+	return withSession(cmd, asReader, ofOneTreasury(func(ctx context.Context, s session, _ []string) error {
 		s, err := s.forReading(ctx, query.Requester)
 		if err != nil {
 			return err
@@ -143,7 +149,7 @@ func listCommand() *cobra.Command {
 		}
 		fmt.Fprintf(os.Stderr, "There may be more: add --after %d, or --limit 0 for all.\n", query.After)
 		return nil
-	})
+	}))
 }
 
 var errCaughtUp = errors.New("caught up")
@@ -164,7 +170,7 @@ func eventsCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&filter.Transactions, "transactions", false, "include each confirmed transaction, with its kind and fee")
 	cmd.Flags().BoolVar(&filter.Uncredited, "uncredited", false, "include each payment to a closed wallet")
 	cmd.Flags().StringVar(&filter.Requester, "requester", "", "with an operator's key, only this requester's")
-	return withSession(cmd, asReader, func(parent context.Context, s session, _ []string) error {
+	return withSession(cmd, asReader, ofOneTreasury(func(parent context.Context, s session, _ []string) error {
 		for _, name := range *statuses {
 			status, err := request.ParseStatus(name)
 			if err != nil {
@@ -191,7 +197,7 @@ func eventsCommand() *cobra.Command {
 			*after = now.Cursor
 		}
 		return s.printEvents(parent, s.Events, filter, *after, now.Cursor, *follow)
-	})
+	}))
 }
 
 type eventStream func(ctx context.Context, after uint64, f client.Filter, each func(client.Event) error) error

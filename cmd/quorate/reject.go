@@ -44,5 +44,5 @@ func onlyReviews(ctx context.Context, s session, failure error) bool {
 		return false
 	}
 	_, now, err := readRules(ctx, s, s.RulesInForce)
-	return err == nil && now.Policy != nil && mayReview(s, now.Policy)
+	return err == nil && now.Policy != nil && mayReview(s, now.Policy, true)
 }

@@ -54,7 +54,7 @@ The file replaces the whole policy, requesters included. Begin from 'quorate rul
 func rulesShowCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "show", Short: "Show the policy in force, and changes that wait for approvals", Args: cobra.NoArgs}
 	asTOML := cmd.Flags().Bool("toml", false, "print the policy as a file to edit and propose")
-	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+	return withSession(cmd, asReader, ofOneTreasury(func(ctx context.Context, s session, _ []string) error {
 		told, state, err := readRules(ctx, s, s.Rules)
 		switch {
 		case err != nil:
@@ -85,7 +85,7 @@ func rulesShowCommand() *cobra.Command {
 			printApprovals(s, pending)
 		}
 		return nil
-	})
+	}))
 }
 
 func readRules(ctx context.Context, s session, read func(context.Context) (client.Rules, error)) (client.Rules, review.Rules, error) {

@@ -20,27 +20,34 @@ func rulesHistoryCommand() *cobra.Command {
 		Long: `Show each change of a treasury's rules, with its time and its voters.
 The group's own changes, such as new treasuries and pauses of all, are at --treasury NAME.all.`,
 	}
-	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) (err error) {
+	return withSession(cmd, asReader, ofOneTreasury(func(ctx context.Context, s session, _ []string) (err error) {
 		var before *charter.Policy // nil until it is known
 		var seats members.History
-		page := client.RulesHistory{More: true}
-		for page.More {
-			page, err = ask(ctx, s, func(ctx context.Context) (client.RulesHistory, error) { return s.RulesHistory(ctx, page.Next, 0) })
-			for i := 0; i < len(page.Changes) && err == nil; i++ {
-				if page.Changes[i].Version == 1 && s.Number() == 0 {
-					before = &s.Charter().Policy
-				}
-				before, err = printAmendment(s, page.Changes[i], before, &seats)
+		none := true
+		err = s.eachChange(ctx, 0, func(m client.Amendment) (err error) {
+			if m.Version == 1 && s.Number() == 0 {
+				before = &s.Charter().Policy
 			}
-			if err != nil {
-				return err
-			}
-		}
-		if page.Next == 0 && !s.json {
+			none = false
+			before, err = printAmendment(s, m, before, &seats)
+			return err
+		})
+		if err == nil && none && !s.json {
 			fmt.Fprintln(stdout, "No change of the rules is on record.")
 		}
-		return nil
-	})
+		return err
+	}))
+}
+
+// eachChange goes through the history of the rules, from a version on.
+func (s session) eachChange(ctx context.Context, version uint64, take func(client.Amendment) error) (err error) {
+	for page := (client.RulesHistory{Next: version, More: true}); page.More && err == nil; {
+		page, err = ask(ctx, s, func(ctx context.Context) (client.RulesHistory, error) { return s.RulesHistory(ctx, page.Next, 0) })
+		for i := 0; i < len(page.Changes) && err == nil; i++ {
+			err = take(page.Changes[i])
+		}
+	}
+	return err
 }
 
 // printAmendment returns the policy that was in force after it.

@@ -30,7 +30,7 @@ func frozenListCommand() *cobra.Command {
 	settled := func(d client.ScreenedDeposit) bool {
 		return !*all && (d.Status == wire.Released || d.Status == wire.Returned)
 	}
-	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+	list := func(ctx context.Context, s session) error {
 		const header = "number\tcoin\tstatus\tamount\taddress\taddress_index\torigin\tfrozen_at\treleased_by\treturn_to\treturn_txid"
 		return printPages(ctx, s, header, func(ctx context.Context) ([]client.ScreenedDeposit, bool, error) {
 			page, err := s.Screened(ctx, *after, wire.MaxPage)
@@ -40,6 +40,9 @@ func frozenListCommand() *cobra.Command {
 			return fmt.Sprintf("%d\t%s\t%s\t%d\t%s\t%d\t%s\t%s\t%s\t%s\t%s", d.Number, d.Coin, d.Status, d.ScreenedAmount, d.Address, d.AddressIndex,
 				d.Origin, wire.TimeCell(d.FrozenAt), cmp.Or(d.ReleasedBy, "-"), cmp.Or(d.ReturnTo, "-"), cmp.Or(d.ReturnTxID, "-"))
 		})
+	}
+	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+		return s.notingOthers(ctx, func() error { return list(ctx, s) }, s.noteFrozenElsewhere)
 	})
 }
 

@@ -215,7 +215,7 @@ func underWay(ctx context.Context, c *config.Config, seat config.Seat) (bool, er
 	defer s.Close()
 	begun, answered := 0, 0
 	for _, r := range eachHealth(ctx, s, healthPatience) {
-		if r.Phase != noAnswer {
+		if r.told() {
 			answered++
 		}
 		if r.Epoch > 0 {

@@ -31,7 +31,7 @@ so one day's closing balance is the next day's opening one. A date means its sta
 	}
 	timeFlag(cmd, &period.From, "from", "the `time` or date at which the period starts (default: the start of the books)")
 	timeFlag(cmd, &period.To, "to", "the `time` or date before which it ends (default: now)")
-	root.AddCommand(withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+	root.AddCommand(withSession(cmd, asReader, ofOneTreasury(func(ctx context.Context, s session, _ []string) error {
 		if s.Number() == client.All {
 			return usageError("a statement belongs to one treasury: name its number")
 		}
@@ -39,7 +39,7 @@ so one day's closing balance is the next day's opening one. A date means its sta
 			return usageError("--to must be later than --from: it is not included, so a day ends with the next day's date")
 		}
 		return printStatement(ctx, s, period)
-	}))
+	})))
 }
 
 func timeFlag(cmd *cobra.Command, t *time.Time, name, usage string) {

@@ -95,7 +95,7 @@ func treasuryListCommand() *cobra.Command {
 
 func depositListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "deposits", Short: "List a treasury's deposits, oldest first", Args: cobra.NoArgs}
-	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+	return withSession(cmd, asReader, ofOneTreasury(func(ctx context.Context, s session, _ []string) error {
 		var after uint64
 		return printPages(ctx, s, "coin\tamount\taddress\taddress_index\torigin\tconfirmed_at", func(ctx context.Context) ([]client.Deposit, bool, error) {
 			page, err := s.Deposits(ctx, after, wire.MaxPage)
@@ -104,7 +104,7 @@ func depositListCommand() *cobra.Command {
 		}, func(d client.Deposit) string {
 			return fmt.Sprintf("%s:%d\t%d\t%s\t%d\t%s\t%s", d.TxID, d.Index, d.Amount, d.Address, d.AddressIndex, d.Origin, wire.TimeCell(d.ConfirmedAt))
 		})
-	})
+	}))
 }
 
 // printPages prints a list with a line for each item: as JSON, or as text under a header.

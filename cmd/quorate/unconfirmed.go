@@ -26,7 +26,7 @@ Never credit these: any can still be undone. Each is the word of enough signers'
 one's. 'quorate events' shows a deposit once it counts.`,
 		Args: cobra.NoArgs,
 	}
-	root.AddCommand(withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+	root.AddCommand(withSession(cmd, asReader, ofOneTreasury(func(ctx context.Context, s session, _ []string) error {
 		now, err := ask(ctx, s, s.Unconfirmed)
 		switch {
 		case err != nil:
@@ -45,7 +45,7 @@ one's. 'quorate events' shows a deposit once it counts.`,
 			fmt.Fprintf(stdout, "outgoing %s%s: %s\n", p.TxID, inTreasury(s, p.Treasury), describeDepth(s, p.Confirmations))
 		}
 		return nil
-	}))
+	})))
 }
 
 func describeUnconfirmed(s session, d client.UnconfirmedDeposit) string {

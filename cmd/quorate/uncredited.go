@@ -21,7 +21,7 @@ repay or recover each yourself. With --treasury NAME.all, it covers all that the
 	}
 	after := cmd.Flags().Uint64("after", 0, "begin after the one with this `number`")
 	setAside := cmd.Flags().Bool("set-aside", false, "list those that wait for a closing to end instead; they are credited if it is cancelled")
-	root.AddCommand(withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+	root.AddCommand(withSession(cmd, asReader, ofOneTreasury(func(ctx context.Context, s session, _ []string) error {
 		list, unrecorded := s.Uncredited, false
 		if *setAside {
 			list = s.SetAside
@@ -39,5 +39,5 @@ repay or recover each yourself. With --treasury NAME.all, it covers all that the
 			fmt.Fprintln(os.Stderr, "The group had further ones before plan 8, which have no record; 'quorate ledger deposits' marks those too.")
 		}
 		return err
-	}))
+	})))
 }

@@ -257,9 +257,15 @@ func (v *vote) cast(ctx context.Context, expires time.Time) error {
 	if v.change.Action == charter.SendBack && v.now.Version > v.change.Version {
 		v.done, err = v.isReturned(ctx)
 	}
+	if review.OnlyInHistory(v.change) && v.now.Version > v.change.Version {
+		v.done, err = v.standsInHistory(ctx)
+	}
 	pending, _ := v.now.Find(review.Digest(v.change))
 	if err != nil || v.done || slices.Contains(pending.ApprovedBy, v.Committee().Card(approval.Member).Name) {
 		return err
+	}
+	if v.change.Action == charter.Repeal && !v.now.Closing {
+		return errors.New("the cancel came too late: the era has ended, and its change has taken effect; see 'quorate members show'")
 	}
 	if v.change.Sealed() && v.now.Version == v.change.Version {
 		return errors.New("the approval did not count: signers of release 0.6.0 can't screen deposits, or it is out of date by the group's clock")

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -192,7 +193,11 @@ func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until clie
 		show, finish := newProgress(until.String(), int64(len(plan.Rows)))
 		defer finish()
 		plan.Pay(ctx, until, func(done int) { alive(); show(int64(done)) })
-		s.itemize(ctx, plan.Results, alive)
+		if ctx.Err() != nil {
+			lookOnceMore(ctx, s, plan)
+		} else {
+			s.itemize(ctx, plan.Results, alive)
+		}
 	})
 	if moved != "" {
 		fmt.Fprintf(os.Stderr, "The earlier results were edited, know more, or are another requester's, treasury's or run's. They are now in %s\n", moved)
@@ -204,6 +209,21 @@ func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until clie
 		return exitError{fmt.Errorf("rows were sent, so run the same file again: %w", err), exitUnknown}
 	}
 	return fmt.Errorf("nothing was sent: %w", classify(err))
+}
+
+// lastLookPatience is short, because the command's own wait is over, or it has been interrupted.
+const lastLookPatience = 3 * time.Second
+
+// lookOnceMore brings the results up to date after ctx has ended.
+func lookOnceMore(ctx context.Context, s session, plan *payouts.Plan) {
+	s.clientFlags = &clientFlags{timeout: min(s.timeout, lastLookPatience)}
+	ctx, alive, stop := s.patient(context.WithoutCancel(ctx))
+	defer stop()
+	if err := plan.Refresh(ctx, alive); err != nil {
+		fmt.Fprintf(os.Stderr, "Unfinished rows may have got further than the results say, and some fees and times are missing: %v\n", err)
+		return
+	}
+	s.itemize(ctx, plan.Results, alive)
 }
 
 func (f fileSummary) report(asJSON bool, until client.Status) error {

@@ -52,6 +52,22 @@ groups:
         expr: min_over_time(quorate_templates_in_flight[2h]) > 0 and quorate_templates_in_flight offset 2h > 0 and ignoring (status) increase(quorate_requests_total{status="confirmed"}[2h]) == 0
         labels: {severity: warning}
         annotations: {summary: "The ledger confirms nothing"}
+      # This one fires though others confirm, and for a return, a move or a sweep too.
+      - alert: QuorateTransactionStuck
+        expr: time() - (quorate_oldest_unconfirmed_time_seconds > 0) > 4 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "A transaction has been unconfirmed for four hours"}
+      - alert: QuorateRequestsHeld
+        expr: quorate_held_requests > 0 unless ignoring (cause) quorate_stalled{cause="closed"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Admitted requests are held, and not paid"}
+      # A pause, a lack of holders and a stuck move have their own alerts, and a day's budget is meant to run out.
+      - alert: QuorateMovesWait
+        expr: quorate_moves_waiting{reason=~"era|fee_rate"} == 1
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: "No old coin has been moved for a day"}
       - alert: QuoratePeerNeglects
         expr: quorate_peer_neglects == 1
         for: 5m
@@ -97,6 +113,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Too few signers with an old wallet's keys are at work"}
+      - alert: QuorateWalletKeyMissing
+        expr: quorate_wallet_key_missing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A signer has not loaded one of its wallet keys"}
       - alert: QuorateGatewayDown
         expr: up{job="quorate-gateway"} == 0 or quorate_gateway_group_reached == 0
         for: 1m

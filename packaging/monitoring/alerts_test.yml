@@ -201,3 +201,42 @@ tests:
       - alertname: QuorateOldWalletStalled
         eval_time: 20m
         exp_alerts: [{exp_labels: {severity: warning, wallet: "0"}, exp_annotations: {summary: "Too few signers with an old wallet's keys are at work"}}]
+  - interval: 1m
+    input_series:
+      - {series: 'quorate_wallet_key_missing{wallet="1"}', values: 0x10 1x10}
+    alert_rule_test:
+      - {alertname: QuorateWalletKeyMissing, eval_time: 10m}
+      - alertname: QuorateWalletKeyMissing
+        eval_time: 20m
+        exp_alerts: [{exp_labels: {severity: warning, wallet: "1"}, exp_annotations: {summary: "A signer has not loaded one of its wallet keys"}}]
+  - interval: 1m
+    input_series:
+      - {series: 'quorate_oldest_unconfirmed_time_seconds{group="stuck"}', values: 60x300}
+      - {series: 'quorate_oldest_unconfirmed_time_seconds{group="busy"}', values: 1+60x300}
+      - {series: 'quorate_oldest_unconfirmed_time_seconds{group="idle"}', values: 0x300}
+    alert_rule_test:
+      - {alertname: QuorateTransactionStuck, eval_time: 3h}
+      - alertname: QuorateTransactionStuck
+        eval_time: 5h
+        exp_alerts: [{exp_labels: {severity: warning, group: stuck}, exp_annotations: {summary: "A transaction has been unconfirmed for four hours"}}]
+  - interval: 1m
+    input_series:
+      - {series: 'quorate_held_requests{group="open"}', values: 1x20}
+      - {series: 'quorate_stalled{group="open",cause="closed"}', values: 0x20}
+      - {series: 'quorate_held_requests{group="closed"}', values: 1x20}
+      - {series: 'quorate_stalled{group="closed",cause="closed"}', values: 1x20}
+    alert_rule_test:
+      - {alertname: QuorateRequestsHeld, eval_time: 10m}
+      - alertname: QuorateRequestsHeld
+        eval_time: 20m
+        exp_alerts: [{exp_labels: {severity: warning, group: open}, exp_annotations: {summary: "Admitted requests are held, and not paid"}}]
+  - interval: 1m
+    input_series:
+      - {series: 'quorate_moves_waiting{group="dear",reason="fee_rate"}', values: 1x1500}
+      - {series: 'quorate_moves_waiting{group="dear",reason="era"}', values: 0x1500}
+      - {series: 'quorate_moves_waiting{group="thrifty",reason="budget"}', values: 1x1500}
+    alert_rule_test:
+      - {alertname: QuorateMovesWait, eval_time: 23h}
+      - alertname: QuorateMovesWait
+        eval_time: 25h
+        exp_alerts: [{exp_labels: {severity: warning, group: dear, reason: fee_rate}, exp_annotations: {summary: "No old coin has been moved for a day"}}]

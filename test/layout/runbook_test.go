@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,7 +10,7 @@ import (
 
 func TestTheRunbookHasEveryCauseAndDutyThatHealthNames(t *testing.T) {
 	runbook := textOf(t, "../../docs/runbook.md")
-	for _, cause := range replica.Causes {
+	for _, cause := range slices.Concat(replica.Causes, replica.DelayCauses) {
 		if !strings.Contains(runbook, "\n| `"+string(cause)+"`") {
 			t.Errorf("no row for the cause %s", cause)
 		}

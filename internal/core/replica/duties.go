@@ -120,7 +120,7 @@ func (a *attendance) noteBlock(b *order.Block) {
 // say that it is untroubled before it has reached the ledger, so it gets further chances, ever more seldom.
 func (a *attendance) hearPeerStatus(now time.Time, peer int, s group.PeerStatus, own order.Frontier) {
 	p := &a.peers[peer]
-	if s.Trouble != untroubled {
+	if excuses(s.Trouble) {
 		p.chance, a.excused = 0, a.excused.With(peer)
 	} else if p.dueChance(now) && p.needsRounds(now) && s.Frontier.Next+recentRounds >= own.Next {
 		if p.chance == 0 {
@@ -133,7 +133,7 @@ func (a *attendance) hearPeerStatus(now time.Time, peer int, s group.PeerStatus,
 // disownMisses tells a peer that asks for the signer's status that no share is held up here. A collector can't tell that
 // by itself: the signer may have seen each transaction on the ledger before its turn, and an idle group gives it no other.
 func (r *running) disownMisses(now time.Time, peer int, s group.PeerStatus) {
-	if s.Trouble == untroubled && r.readiness.signing() && r.cosigner.Backlog(now) < slowSigning {
+	if !excuses(s.Trouble) && r.readiness.signing() && r.cosigner.Backlog(now) < slowSigning {
 		r.send(peer, Shares{})
 	}
 }

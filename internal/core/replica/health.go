@@ -81,7 +81,10 @@ func (h *healthCheck) ownTrouble(now time.Time) Trouble {
 	obstacle, again := h.cosigner.Obstacle(now)
 	h.Wake(again)
 	h.Wake(h.monitor.noteObstacle(now, obstacle))
-	if obstacle != nil && obstacle.Rejection != nil {
+	switch {
+	case h.cfg.HasKey != nil && h.cfg.Missing(h.self, h.cfg.HasKey) != nil:
+		return keyless
+	case obstacle != nil && obstacle.Rejection != nil:
 		return rebuffed
 	}
 	return untroubled
@@ -103,6 +106,7 @@ func (h *healthCheck) watchPlan(now time.Time) {
 		l.epoch, l.submitted = head, s.Totals.Submitted
 		h.judgeFunds(now)
 	}
+	l.noteOldest(now, h.plan.Flights())
 	l.confirmLimit = max(unconfirmedAfter, 4*h.follower.Status().Delay, 4*h.meter.Waits.Confirm)
 	// After a lost stream the ledger may have lost them too, and gets its time afresh. With too few to report
 	// its entries, the order would show no confirmation anyway.

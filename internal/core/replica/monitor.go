@@ -57,6 +57,8 @@ type monitor struct {
 	unconfirmed          spell  // the ledger holds transactions, and has confirmed none
 	submitted, confirmed uint64 // requests, by that epoch
 	confirmLimit         time.Duration
+	oldestFlight         uint64 // the first template that is not confirmed
+	oldest               spell  // it is that one
 
 	testing   bool
 	tested    order.Set // who was in doubt at the last test that passed

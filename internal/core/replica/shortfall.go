@@ -22,7 +22,7 @@ var turnedAwayReasons = map[request.Code]string{
 	request.CodeFeeLimit:      "for their fees, and so are others like them until fees fall, it gets larger coins, or max_fee_percent is raised",
 }
 
-// shortfall tells from the state alone whether a treasury is out of funds or volume, so all signers agree, also
+// shortfall tells from the state alone whether a treasury is out of funds, volume or room in its lines, so all signers agree, also
 // after a restart.
 type shortfall struct {
 	requests, refused uint64         // at the last look
@@ -30,6 +30,7 @@ type shortfall struct {
 	reason            string         // empty while the funds will do
 	barred            bitcoin.Amount // the like amount that the volume limit didn't allow, or 0
 	turnedAway        request.Code   // the answer that the latest refusalRun requests without a record would all still get
+	fullLine          string         // see [treasury.Account.FullLine]
 }
 
 // judge looks at the treasury after an epoch. It reads records only after a refusal.
@@ -48,7 +49,7 @@ func (f *shortfall) judge(now time.Time, a treasury.Account, s *treasury.Summary
 		unread = nil
 	}
 	// A new group is started first and funded then, and lacks nothing until it is asked.
-	f.barred, f.turnedAway = 0, turned.Still
+	f.barred, f.turnedAway, f.fullLine = 0, turned.Still, a.FullLine()
 	held := a.HeldForFunds()
 	switch smallest, asked := max(dust, a.Policy().MinAmount), s.Waiting == 0 && (f.requests > 0 || turned.Any); {
 	case asked && s.Spendable < smallest:
@@ -69,7 +70,18 @@ func (f *shortfall) judge(now time.Time, a treasury.Account, s *treasury.Summary
 	return errors.Join(err, damage, unread)
 }
 
-// explain returns "" while new requests can be paid.
+// stalls returns none while new requests can be paid.
+func (f *shortfall) stalls() (stalls []Stall) {
+	if why := f.explain(); why != "" {
+		stalls = append(stalls, Stall{NoFunds, why})
+	}
+	if f.fullLine != "" {
+		stalls = append(stalls, Stall{LineFull, f.fullLine})
+	}
+	return stalls
+}
+
+// explain returns "" while the funds and the volume will do.
 func (f *shortfall) explain() string {
 	switch {
 	case f.barred > 0:
@@ -93,8 +105,8 @@ func (f shortfall) at(now time.Time, a treasury.Account) shortfall {
 	return f
 }
 
-// explainFirst explains treasury 0's. While the plan is lent the group is not idle, so the last epoch's verdict stands.
-func (f *shortfall) explainFirst(now time.Time, runner *plan.Runner) string {
+// stallsOfFirst returns treasury 0's. While the plan is lent the group is not idle, so the last epoch's verdict stands.
+func (f *shortfall) stallsOfFirst(now time.Time, runner *plan.Runner) []Stall {
 	present := *f
 	if f.barred > 0 || f.turnedAway == request.CodeShortOfVolume {
 		_ = runner.ReadNow(func(v *plan.View) error {
@@ -102,7 +114,7 @@ func (f *shortfall) explainFirst(now time.Time, runner *plan.Runner) string {
 			return nil
 		})
 	}
-	return present.explain()
+	return present.stalls()
 }
 
 // shortfallOf judges a treasury that no earlier look has seen.

@@ -32,6 +32,7 @@ const (
 	NoCoins       Cause = "no-coins"
 	NoFunds       Cause = "no-funds"
 	BelowFloor    Cause = "below-floor"
+	LineFull      Cause = "line-full"
 	NoRoom        Cause = "no-room"
 	Unbacked      Cause = "unbacked"     // the signer may be paying all the same
 	Misread       Cause = "misread"      // likewise
@@ -40,11 +41,11 @@ const (
 )
 
 // Causes lists them all.
-var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, BelowFloor, NoRoom, Unbacked, Misread, Clocks, Unresponsive}
+var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, BelowFloor, LineFull, NoRoom, Unbacked, Misread, Clocks, Unresponsive}
 
 // OfTreasury reports whether one treasury can be stalled for this cause while others pay.
 func (c Cause) OfTreasury() bool {
-	return slices.Contains([]Cause{Paused, Closed, NoCoins, NoFunds, BelowFloor}, c)
+	return slices.Contains([]Cause{Paused, Closed, NoCoins, NoFunds, BelowFloor, LineFull}, c)
 }
 
 var (
@@ -119,6 +120,8 @@ func (r *Replica) TreasuryStalls(now time.Time, n uint32, done func([]Stall, err
 		r.running.plan.Read(now, job, func(_ time.Time, err error) {
 			if err != nil {
 				err = r.ReadFailed(err)
+			} else if r.running != nil {
+				stalls = append(stalls, r.running.monitor.survey.coinStall(now, n)...)
 			}
 			done(stalls, err)
 		})
@@ -150,8 +153,8 @@ func stallsOf(now time.Time, v *plan.View, n uint32, dust bitcoin.Amount) (stall
 	}
 	if rules.Closed {
 		stalls = append(stalls, treasuryClosed)
-	} else if why := shortfallOf(now, a, &s, dust).explain(); why != "" {
-		stalls = append(stalls, Stall{NoFunds, why})
+	} else {
+		stalls = append(stalls, shortfallOf(now, a, &s, dust).stalls()...)
 	}
 	return stalls, nil
 }
@@ -216,8 +219,8 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 	}
 	if d.plan.Status().First.Rules.Closed { // it then refuses nothing, however little it holds
 		stalls = append(stalls, treasuryClosed)
-	} else if reason := d.monitor.shortfall.explainFirst(now, d.plan); reason != "" {
-		stalls = append(stalls, Stall{NoFunds, reason})
+	} else {
+		stalls = append(stalls, d.monitor.shortfall.stallsOfFirst(now, d.plan)...)
 	}
 	for i, s := range stalls {
 		if s.Cause.OfTreasury() && s != groupPaused && d.plan.Status().Treasuries > 1 {

@@ -86,3 +86,23 @@ func TestAPlanThatWaitsForCoinsIsAStallOnlyIfItLasts(t *testing.T) {
 		t.Errorf("first %v, and then %v", early, late)
 	}
 }
+
+func TestASignerWithoutItsWalletKeyIsNotCountedAsAbleToSign(t *testing.T) {
+	r := serving(t, seven)
+	loaded := false
+	r.cfg.HasKey = func(bitcoin.PublicKey) bool { return loaded }
+	r.Receive(start, 3, group.PeerStatus{Ask: true, Trouble: keyless})
+	r.checkHealth(start)
+	if r.monitor.trouble != keyless || !r.Unable().Has(r.self) || !r.Unable().Has(3) || r.Unable().Len() != 2 {
+		t.Errorf("it tells its peers of trouble %d, and counts %b as unable", r.monitor.trouble, r.Unable())
+	}
+	if r.monitor.attendance.excused.Has(3) {
+		t.Error("the lack of a key excuses a peer from its other duties")
+	}
+	loaded = true
+	r.Receive(start, 3, group.PeerStatus{Ask: true})
+	r.checkHealth(start)
+	if r.Unable() != 0 {
+		t.Errorf("%b are still unable", r.Unable())
+	}
+}

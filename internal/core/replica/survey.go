@@ -27,7 +27,7 @@ type Lack struct {
 }
 
 // LackCauses lists the causes that a [Lack] can have.
-var LackCauses = []Cause{NoCoins, NoFunds, BelowFloor}
+var LackCauses = []Cause{NoCoins, NoFunds, BelowFloor, LineFull}
 
 // survey finds the lacks. It reads each treasury once, and then only when an epoch has woken it or its volume comes free.
 type survey struct {
@@ -150,6 +150,8 @@ func (e examiner) examine(now time.Time, v *plan.View, n uint32) finding {
 		return finding{Stall: Stall{NoFunds, why}, lapses: order.Earliest(a.VolumeFrees(now), now.Add(surveyAgain))}
 	case why != "" && !rules.Closed:
 		return finding{Stall: Stall{NoFunds, why}, lapses: a.VolumeFrees(now)}
+	case lack.fullLine != "" && !rules.Closed:
+		return finding{Stall: Stall{LineFull, lack.fullLine}}
 	case a.Holdup() != "" && !rules.Paused && !v.Overview().GroupPaused:
 		return finding{Stall: Stall{NoCoins, "the next request has to wait: " + a.Holdup()}, from: now.Add(e.heldLimit), templates: s.Totals.Templates}
 	}
@@ -190,6 +192,14 @@ func (s *survey) count(now time.Time) {
 			s.lacks = append(s.lacks, l)
 		}
 	}
+}
+
+// coinStall returns a treasury's wait for coins, if that has lasted. Its state alone can't show that.
+func (s *survey) coinStall(now time.Time, n uint32) []Stall {
+	if f := s.findings[n]; f.Cause == NoCoins && !now.Before(f.from) {
+		return []Stall{f.Stall}
+	}
+	return nil
 }
 
 // Lacks returns those that the survey has found. It is for operators only.

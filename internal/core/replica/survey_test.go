@@ -13,6 +13,7 @@ import (
 	"quorate/internal/core/plan"
 	"quorate/internal/core/plan/plantest"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 )
 
@@ -32,6 +33,8 @@ func TestAWaitForCoinsCountsOnlyOnceItHasLasted(t *testing.T) {
 	s.note(7, finding{waits, now.Add(2 * time.Second), 2, time.Time{}}) // it has planned a template
 	s.note(7, finding{waits, now.Add(3 * time.Second), 2, time.Time{}})
 	expect(time.Second, Lack{empty, 4, 2})
+	require.Empty(t, s.coinStall(now.Add(time.Second), 7))
+	require.Equal(t, []Stall{waits}, s.coinStall(now.Add(2*time.Second), 7), "that treasury's own health has it too")
 	s.note(4, finding{})
 	expect(2*time.Second, Lack{waits, 7, 1}, Lack{empty, 9, 1})
 	if !s.ripens.IsZero() {
@@ -164,4 +167,39 @@ func TestADryTreasuryIsStalledThoughItsRequestsAreReviewed(t *testing.T) {
 			require.Zero(t, examine())
 		})
 	}
+}
+
+func TestATreasuryWhoseLineIsFullSaysThatItTurnsRequestsAway(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e6))
+	policy := *w.Policy()
+	policy.ReviewAbove, policy.Approvals = 10_000, 2
+	w.Create(1, &policy)
+	w.DepositTo(1, 1e6)
+	send := func(id int) {
+		w.Send(request.Withdrawal{Treasury: 1, ID: fmt.Sprint(id), Script: treasurytest.Payee, Amount: 20_000})
+	}
+	examine := func() (f finding) {
+		require.NoError(t, plantest.Runner(t, w).ReadNow(func(v *plan.View) error {
+			f = examiner{330, time.Second}.examine(w.Time(), v, 1)
+			stalls, err := stallsOf(w.Time(), v, 1, 330)
+			require.Equal(t, f.Cause != "", slices.Contains(stalls, f.Stall))
+			return err
+		}))
+		return f
+	}
+	for id := 1; id < treasury.MaxInReview; id++ {
+		send(id)
+		if id%1024 == 1023 {
+			w.Step()
+		}
+	}
+	require.Zero(t, examine())
+	send(0)
+	send(-1)
+	require.Equal(t, request.CodeUndecided, w.Step().Answers[0][1].Err.Code)
+	require.Equal(t, LineFull, examine().Cause)
+
+	w.Send(request.Withdrawal{Treasury: 1, ID: "1", Cancel: true})
+	w.Step()
+	require.Zero(t, examine())
 }

@@ -24,8 +24,12 @@ const (
 	stopped            = group.HasHalted
 	ledgerless Trouble = iota // it can't follow the ledger
 	rebuffed                  // the ledger rejects what it submits
+	keyless                   // it has not loaded its key of some open wallet
 	troubles
 )
+
+// excuses reports whether a signer with that trouble may fail in its duties. One that lacks a key still has most of them.
+func excuses(t Trouble) bool { return t != untroubled && t != keyless }
 
 // troubleBoard holds each signer's last word about itself, this signer's included.
 //
@@ -59,7 +63,7 @@ func (b *troubleBoard) expire(now time.Time) {
 	}
 }
 
-// Unable returns the signers, this one included, whose last word is that they sign nothing.
+// Unable returns the signers, this one included, whose last word is that they sign nothing, or not for every open wallet.
 func (r *Replica) Unable() order.Set {
 	return r.monitor.board.troubled() &^ r.monitor.troubled(rebuffed)
 }

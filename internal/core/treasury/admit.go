@@ -129,18 +129,23 @@ func (t *Treasury) findSenders(found *senders, b *request.Batch, foreign *reques
 	foreign = cmp.Or(foreign, t.group().errRetired(b.Key[:]))
 	for i := range items {
 		switch n := items[i].Treasury; {
-		case i > 0 && n == items[i-1].Treasury && items[i].Reviews == items[i-1].Reviews && items[i].Release == items[i-1].Release:
+		case i > 0 && sameRole(&items[i], &items[i-1]):
 			found[i] = found[i-1]
 		case foreign != nil || n >= t.Treasuries():
 			found[i] = sender{err: cmp.Or(foreign, request.ErrUnknownTreasury)}
 		case items[i].Release:
 			found[i] = get(n).releaser(b.Key[:])
 		case items[i].Reviews != "":
-			found[i] = get(n).approved(b.Key[:], items[i].Reviews)
+			found[i] = get(n).approved(b.Key[:], &items[i])
 		default:
 			found[i] = get(n).sender(b.Key[:])
 		}
 	}
+}
+
+// sameRole reports whether a key that may send one of two items may send the other, and for the same requester.
+func sameRole(x, y *request.Withdrawal) bool {
+	return x.Treasury == y.Treasury && x.Reviews == y.Reviews && x.Release == y.Release && (x.Reason == "") == (y.Reason == "")
 }
 
 // errForeign returns an error for a batch that is not for this charter. Signers turn it away when it arrives,
@@ -302,7 +307,7 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 	if refusal := a.refusalOf(requester, w); refusal != "" {
 		return refusal, nil
 	}
-	if a.backlog.waiting+a.backlog.held >= MaxWaiting {
+	if a.backlog.isFull() {
 		return "", errLinesFull
 	}
 	if a.rules.Reviews(w) {

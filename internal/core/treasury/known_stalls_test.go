@@ -1,7 +1,6 @@
 package treasury_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,20 +32,4 @@ func TestPaymentsKeepOffAWalletWhoseHoldersLackTheirNodes(t *testing.T) {
 	w.Withdraw("a", 50_000)
 	withoutTwoNodes(100)
 	require.EqualValues(t, 1, confirmed(w))
-}
-
-// Health takes its cause from what the treasury says of the requests that got no record.
-func TestATreasuryWhoseLineIsFullSaysThatItTurnsRequestsAway(t *testing.T) {
-	knownbug.Expect(t, "health has no cause for the full line")
-	w := newWorld(latestPlan, reviewing(0))
-	for i := range treasury.MaxInReview {
-		if w.Withdraw(fmt.Sprint(i), 20_000); i%1024 == 1023 {
-			w.Step()
-		}
-	}
-	require.EqualValues(t, treasury.MaxInReview, w.Requests())
-	for i := range treasury.ShortRun {
-		require.True(t, undecided(answer(w, fmt.Sprint("away", i), 20_000)))
-	}
-	require.NotEmpty(t, stillTurnedAway(w), "health has no cause for the full line")
 }

@@ -2,6 +2,7 @@ package treasury_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -93,4 +94,30 @@ func TestPlan6PassesOverARejection(t *testing.T) {
 	wantAnswer(t, answer(w, "a", 20_000), request.Pending, "")
 	switchPlan(w)
 	wantAnswer(t, sendAs(w, "ann", rejection("a", 20_000, "no")), request.Refused, request.CodeCancelled)
+}
+
+func TestAListedApproverRejectsWhereThePolicyHasOnlyADelay(t *testing.T) {
+	for plan, want := range map[int]request.Code{7: request.CodeForbidden, 8: request.CodeCancelled} {
+		w := groupUnder(plan, 1, func(c *charter.Charter) {
+			screenIn(&c.Policy)
+			c.Policy.ReviewAbove, c.Policy.Delay = 10_000, time.Hour
+		})
+		wantAnswer(t, answer(w, "a", 20_000), request.Pending, "")
+		wantAnswer(t, sendAs(w, "signer0", rejection("a", 20_000, "unlisted")), request.Unknown, request.CodeForbidden)
+
+		// With no approvals to wait for, one that counted would end the delay.
+		w.Send(rejection("unknown", 20_000, "first in its batch"))
+		w.Send(approval("a", 20_000))
+		in := w.Next()
+		in[0].Payload.Batches[0].Key = [32]byte(publicOf("ann"))
+		wantAnswer(t, w.Run(in).Answers[0][1], request.Unknown, request.CodeForbidden)
+
+		require.Equal(t, want, code(sendAs(w, "ann", rejection("a", 20_000, "on a list"))))
+	}
+}
+
+func TestOperatorsCannotRejectWhereThePolicyHasOnlyADelay(t *testing.T) {
+	w := newWorld(latestPlan, func(c *charter.Charter) { c.Policy.ReviewAbove, c.Policy.Delay = 10_000, time.Hour })
+	answer(w, "a", 20_000)
+	wantAnswer(t, sendAs(w, "signer0", rejection("a", 20_000, "no")), request.Unknown, request.CodeForbidden)
 }

@@ -113,10 +113,14 @@ func (a *account) passReview(r *record) {
 	}
 }
 
-// approved is [account.sender] for an item with which a key approves or rejects the request of a name.
-func (a *account) approved(key []byte, name string) sender {
-	p := a.rules.Policy()
-	if _, may := a.agreed.committee.Approver(p, key); !may || p.Approvals == 0 {
+// approved is [account.sender] for an item with which a key approves or rejects another's request.
+func (a *account) approved(key []byte, w *request.Withdrawal) sender {
+	p, name := a.rules.Policy(), w.Reviews
+	taken := p.Approvals > 0
+	if w.Reason != "" && a.agreed.has(listedReject) {
+		taken = p.TakesRejections()
+	}
+	if _, may := a.agreed.committee.Approver(p, key); !may || !taken {
 		return sender{err: errNoApprover}
 	}
 	if own, _ := p.Requester(key); own == name {

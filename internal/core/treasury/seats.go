@@ -84,10 +84,19 @@ func (g *agreement) heardSet() (set uint32) {
 	return set
 }
 
-// vacate comes after the last epoch has taken in the leaver's blocks. amended is [Closing.Amended].
-func (t *Treasury) vacate(seat int, amended uint64) {
+// voidForNextEra drops the words that don't outlast an era, once its last epoch has taken in its blocks. p may be nil.
+func (t *Treasury) voidForNextEra(p *charter.Replacement) {
+	seated := p != nil && p.Newcomer != nil
+	if seated || t.group().has(erasVoidVotes) {
+		t.voidTreasuriesApprovals(t.Closing().Amended - 1)
+	}
+	if seated {
+		t.vacate(p.Seat())
+	}
+}
+
+func (t *Treasury) vacate(seat int) {
 	g := t.group()
-	t.voidTreasuriesApprovals(amended - 1)
 	g.roster.rules.Get().Forget(seat)
 	t.store.Set(vacatedKey(g.epoch), appendNumbers(nil, g.books.changes))
 

@@ -213,5 +213,28 @@ func TestHistoryNamesVotersByTheirCommittee(t *testing.T) {
 	for _, m := range list {
 		told = append(told, m.Change.Action.String()+" in the time of "+m.Committee.Card(6).Name)
 	}
-	require.Equal(t, []string{"pause in the time of signer6", "amend in the time of signer6", "resume in the time of hal"}, told)
+	require.Equal(t, []string{"pause in the time of signer6", "amend in the time of signer6", "resume in the time of hal", "amend in the time of hal"}, told)
+}
+
+func TestTheEndOfEveryEraVoidsTheVotesThatWait(t *testing.T) {
+	for name, end := range map[string]func(*treasurytest.World){
+		"a new wallet": func(w *treasurytest.World) { beginWallet(t, w, func() {}, 0) },
+		"the same keys": func(w *treasurytest.World) {
+			carryOut(w, amend)
+			require.True(t, endsWith(w, allSeven...))
+		},
+	} {
+		for plan, voided := range map[int]bool{7: false, 8: true} {
+			w := groupUnder(plan, 1)
+			change := proposal(w, 1)
+			early := approve(w, change, 1e6, 0, 1, 2, 3)
+			end(w)
+			require.Equal(t, voided, w.Rules().Pending == nil, "%s, plan %d", name, plan)
+			for _, replayed := range early {
+				w.Approve(replayed)
+			}
+			approve(w, change, 1e6, 4)
+			require.Equal(t, voided, w.Policy().MaxAmount != change.Policy.MaxAmount, "%s, plan %d", name, plan)
+		}
+	}
 }

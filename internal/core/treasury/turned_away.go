@@ -1,6 +1,7 @@
 package treasury
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -113,6 +114,20 @@ func (a Account) answerTo(s stray, at time.Time) request.Code {
 	default:
 		return ""
 	}
+}
+
+func (b *backlog) isFull() bool { return b.waiting+b.held >= MaxWaiting }
+
+// FullLine says which of the treasury's lines has no room for a further request, or returns "".
+func (a Account) FullLine() string {
+	switch {
+	case a.backlog.isFull():
+		return fmt.Sprintf("%d requests are waiting or held, so new ones are turned away until some are paid or cancelled", MaxWaiting)
+	case a.errNoReview(a.rules.Policy().ReviewAbove+1) != nil && a.rules.Policy().ReviewAbove > 0:
+		return fmt.Sprintf("%d requests are pending, so those that need a review are turned away until some are approved, rejected or cancelled",
+			a.backlog.line(forReview).Len())
+	}
+	return ""
 }
 
 // HeldForFunds returns how many requests are held until the treasury gets a deposit. Those were never turned away: a

@@ -69,6 +69,11 @@ func (c *Committee) Approver(p *Policy, key ed25519.PublicKey) (name string, ok 
 	return "", false
 }
 
+// TakesRejections reports whether anyone can reject a pending request. Under a delay alone, only listed approvers can.
+func (c *Controls) TakesRejections() bool {
+	return c.Approvals > 0 || c.Delay > 0 && len(c.Approvers) > 0
+}
+
 // checkApprovals fails for a policy that asks more approvals of the members than they can give.
 func (c *Charter) checkApprovals(p *Policy) error {
 	if len(p.Approvers) == 0 && p.Approvals > c.Size() {

@@ -41,8 +41,8 @@ func (c *Committee) HoldsAll(member int) bool { return c.Holds(member, c.open) }
 
 // Missing returns the open wallets that count on a member's key, though has denies that key.
 func (c *Committee) Missing(member int, has func(bitcoin.PublicKey) bool) (wallets []*bitcoin.Wallet) {
-	for n, w := range c.Wallets() {
-		if n >= c.open && c.Holds(member, n) && !has(w.Key(member)) {
+	for n := max(c.open, c.oldest[member]); n <= c.wallet.Number(); n++ {
+		if w := c.wallet.At(n); !has(w.Key(member)) {
 			wallets = append(wallets, w)
 		}
 	}

@@ -73,6 +73,29 @@ func (p *Plan) Pay(ctx context.Context, until client.Status, progress func(done 
 	progress(done)
 }
 
+// Refresh looks up the rows that are acknowledged and not final, since [Plan.Pay] hears nothing between those two answers.
+// It calls alive after each part.
+func (p *Plan) Refresh(ctx context.Context, alive func()) error {
+	open := slices.DeleteFunc(p.due(client.Confirmed), func(row int) bool { return p.Results[row].Status == client.Unknown })
+	for rows := range slices.Chunk(open, wire.MaxIDs) {
+		ids := make([]string, len(rows))
+		for i, row := range rows {
+			ids[i] = p.Rows[row].ID
+		}
+		found, err := p.client.Status(ctx, ids...)
+		if err != nil {
+			return err
+		}
+		for i, row := range rows {
+			if found[i].Status >= p.Results[row].Status {
+				p.record(answer{row: row, result: found[i]})
+			}
+		}
+		alive()
+	}
+	return nil
+}
+
 func (p *Plan) sending(row int, answers chan<- answer) client.Sending {
 	return client.Sending{
 		Withdrawal: p.Rows[row].Withdrawal, Treasury: p.client.Number(),

@@ -96,7 +96,6 @@ type Rules struct {
 	GroupPaused        bool
 	Treasuries         uint32 // with Created, only in the group's own rules
 	Created            []wire.Created
-	Amended            uint64
 	Amendable, Closing bool
 	Replaces           *charter.Replacement // while it is Closing
 	Moves              charter.MoveBudget
@@ -110,7 +109,7 @@ func Decode(network bitcoin.Network, told client.Rules) (s Rules, err error) {
 	s = Rules{
 		Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor, Circular: told.Circular,
 		Retired:     told.Closed && told.OneOfSeveral && !told.GroupClosed,
-		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created, Amended: told.Amended,
+		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created,
 		Amendable: told.Amendable, Closing: told.Closing, Moves: DecodeMoveBudget(told.Moves),
 	}
 	if s.Replaces, err = decodeReplacement(told.Replaces); err != nil {
@@ -216,16 +215,35 @@ func decodeReplacement(told []byte) (*charter.Replacement, error) {
 	return p, nil
 }
 
-// amends is [Rules.Satisfies] for an amendment. A rival may have taken effect at the same version.
+// amends is [Rules.Satisfies] for a replacement. A rival may have taken effect at the same version.
 func (s Rules) amends(change charter.Change) bool {
 	p := change.Replaces
-	switch {
-	case p == nil:
-		return s.Amended == change.Version+1 && s.Replaces == nil
-	case s.Replaces != nil:
+	if s.Replaces != nil {
 		return bytes.Equal(s.Replaces.Append(nil), p.Append(nil))
 	}
 	return s.Committee.CameBy(p)
+}
+
+// OnlyInHistory reports whether a change is a repeal, or an amendment that keeps every key. The rules look alike after
+// an era that has ended and after one whose end was called off, so they can't show what became of those.
+func OnlyInHistory(change charter.Change) bool {
+	return change.Action == charter.Repeal || change.Action == charter.Amend && change.Replaces == nil
+}
+
+// Stands is [Rules.Satisfies] for a change that shows [OnlyInHistory]. It takes the group's changes since that one's version.
+func Stands(change charter.Change, since []client.Amendment) (stands bool) {
+	for _, m := range since {
+		switch {
+		case m.Voided:
+		case m.Change.Action == charter.Repeal.String():
+			return change.Action == charter.Repeal
+		case m.Change.Digest == Digest(change):
+			stands = true
+		case m.Change.Action == charter.Amend.String(): // so the era that was closing has ended
+			return stands
+		}
+	}
+	return stands
 }
 
 // Digest returns the text by which operators name a change to each other.
@@ -246,14 +264,12 @@ func (s Rules) Satisfies(change charter.Change) bool {
 	switch change.Action {
 	case charter.SetPolicy:
 		return len(Diff(s.Policy, change.Policy)) == 0
-	case charter.Cancel, charter.Assign, charter.SendBack: // they leave no trace in the rules
+	case charter.Cancel, charter.Assign, charter.SendBack, charter.Repeal: // they leave no trace in the rules
 		return false
 	case charter.Amend:
-		return s.amends(change)
+		return change.Replaces != nil && s.amends(change)
 	case charter.Move:
 		return s.Moves == change.Moves
-	case charter.Repeal:
-		return !s.Closing && s.Version > change.Version
 	case charter.Close:
 		return s.Closed
 	case charter.Create:

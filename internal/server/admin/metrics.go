@@ -12,6 +12,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/truth"
 	"quorate/internal/core/replica"
+	"quorate/internal/core/treasury"
 )
 
 // metric describes one of ours. Each has the label "group", and then its own.
@@ -39,12 +40,14 @@ var (
 	presentWallet    = gauge("wallet", "The number of the wallet that takes change and gives new addresses.")
 	closedWallets    = gauge("wallets_closed", "How many of the first wallets are closed.")
 	uncredited       = gauge("uncredited_satoshis", "What has been paid to wallets that were closed by then.")
-	holders          = gauge("wallet_holders", "Members that can sign for the wallet.", "wallet")
+	holders          = gauge("wallet_holders", "Members whose seats hold a key of the wallet, loaded or not.", "wallet")
 	exposed          = gauge("wallet_keys_exposed", "Keys of the wallet that former operators have had.", "wallet")
 	walletStalled    = gauge("wallet_stalled", "Whether payments do without the wallet's coins, since too few of its holders are at work.", "wallet")
+	keyMissing       = gauge("wallet_key_missing", "Whether this signer should have a key of the wallet, and has not loaded it.", "wallet")
 	movesBudget      = gauge("moves_daily_budget_satoshis", "The most that moves of old coins may cost in any 24 hours; 0 while they are stopped.")
 	movesSpent       = gauge("moves_daily_spent_satoshis", "What moves of old coins have cost in the last 24 hours.")
 	movesFees        = counter("moves_fee_satoshis", "What all moves of old coins have cost.")
+	movesWait        = gauge("moves_waiting", "Whether the next move of old coins waits for this reason.", "reason")
 	movedFunds       = counter("moves_input_satoshis", "The value of the old coins that moves have taken.")
 	seatedEra        = gauge("members_since_era", "The era with which the latest known members took their seats; 0 for the founders.")
 	round            = gauge("round", "The signer's latest round.")
@@ -68,7 +71,7 @@ var (
 	scrubbedAt = gauge("scrub_completed_time_seconds", "When the scrub last finished a pass, as a Unix time; 0 if it never has.")
 
 	peerConnected = gauge("peer_connected", "Whether the member can be reached; 1 for the signer itself.", "peer")
-	peerCanSign   = gauge("peer_can_sign", "Whether the member is connected, has a key of the wallet, and is not recovering, halted or without the ledger.", "peer")
+	peerCanSign   = gauge("peer_can_sign", "Whether the member is connected, has loaded a key of every open wallet, and is not recovering, halted or without the ledger.", "peer")
 	peerTimely    = gauge("peer_timely", "Whether the member's blocks are making their rounds.", "peer")
 	peerTwins     = gauge("peer_twins", "Whether the member has signed two blocks for one round.", "peer")
 	peerNeglects  = gauge("peer_neglects", "Whether the member is connected, and overdue with this duty.", "peer", "duty")
@@ -94,6 +97,7 @@ var (
 	conflicts   = counter("conflicts", "Ids that were used again with other content.")
 	waiting     = gauge("waiting_requests", "Admitted requests that have no template yet.")
 	inFlight    = gauge("templates_in_flight", "Templates that are not yet confirmed.")
+	oldestSent  = gauge("oldest_unconfirmed_time_seconds", "When the oldest of those came to be the oldest at this signer, as a Unix time, or 0 if there is none.")
 	coins       = gauge("coins", "Treasury 0's confirmed coins that no template spends.")
 	funds       = gauge("funds_satoshis", "Treasury 0's funds.", "kind")
 	moved       = counter("moved_satoshis", "Money in and out.", "kind")
@@ -130,6 +134,9 @@ func (c collector) handler(more []prometheus.Collector) http.Handler {
 		DisableCompression:  true, // it would run on the core that makes rounds
 	})
 }
+
+// shownMoveWaits leaves out the reasons that mean only that moves are under way, or over.
+var shownMoveWaits = []treasury.MoveWait{treasury.MovesPaused, treasury.MovesAwaitEra, treasury.MovesAwaitKeys, treasury.MovesAwaitFees, treasury.MovesAwaitBudget}
 
 // ofMoney are the metrics that tell of the group's funds.
 var ofMoney = []metric{groupFunds, walletFunds, funds, moved, movesBudget, movesSpent, movesFees, movedFunds, uncredited}
@@ -178,6 +185,7 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 		emit(holders, float64(w.Holders), number)
 		emit(exposed, float64(w.Exposed), number)
 		emit(walletStalled, truth.Value(w.Stalled), number)
+		emit(keyMissing, truth.Value(slices.Contains(s.MissingWallets, w.Number)), number)
 		if w.Funds != nil {
 			emit(walletFunds, float64(w.Funds.Amount), number)
 		} else if s.HasTreasury() && w.Present && w.Number == 0 { // the plan counts by wallet only once there are several
@@ -189,6 +197,9 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	emit(movesSpent, float64(moves.Spent))
 	emit(movesFees, float64(moves.Fees))
 	emit(movedFunds, float64(moves.Moved.Amount))
+	for _, why := range shownMoveWaits {
+		emit(movesWait, truth.Value(moves.Waits == why), string(why))
+	}
 	emit(seatedEra, float64(committee.Era()))
 	emit(round, float64(s.Round))
 	emit(epoch, float64(s.Epoch))
@@ -239,6 +250,7 @@ func collectTreasury(s status, emit func(metric, float64, ...string)) {
 	emit(heldRequests, float64(all.Held))
 	emit(frozenDeposits, float64(all.Frozen))
 	emit(oldestFrozen, float64(max(s.FrozenSince.Unix(), 0)))
+	emit(oldestSent, float64(max(s.UnconfirmedSince.Unix(), 0)))
 	emit(screenedDeposits, float64(all.Screened))
 	emit(paused, truth.Value(s.Paused))
 	emit(groupTime, float64(max(t.Time.UnixMilli(), 0))/1000)

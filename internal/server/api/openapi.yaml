@@ -1350,6 +1350,13 @@ components:
         coins: { type: integer, format: int64 }
         amount: { type: integer, format: int64 }
 
+    Stall:
+      type: object
+      required: [cause, reason]
+      properties:
+        cause: { type: string, example: no-ledger, description: docs/runbook.md lists the causes. More may be added. }
+        reason: { type: string, description: For people. }
+
     Health:
       type: object
       required: [member, phase, ready, signing, ledger_connected, paused, round, epoch, ledger_position, time_ms, plan_version, peers]
@@ -1361,12 +1368,15 @@ components:
         stalls:
           type: array
           description: What keeps payments from going through. Absent if nothing does.
-          items:
-            type: object
-            required: [cause, reason]
-            properties:
-              cause: { type: string, example: no-ledger, description: docs/runbook.md lists the causes. More may be added. }
-              reason: { type: string, description: For people. }
+          items: { $ref: "#/components/schemas/Stall" }
+        other_stalls:
+          type: array
+          description: "For an operator's credential for the whole group: each cause that stalls some treasuries after the first."
+          items: { $ref: "#/components/schemas/Stall" }
+        delays:
+          type: array
+          description: "For an operator's credential for the whole group: what holds up some money in any treasury, while the rest is paid."
+          items: { $ref: "#/components/schemas/Stall" }
         signing: { type: boolean }
         ledger_connected: { type: boolean }
         paused: { type: boolean }
@@ -1385,6 +1395,7 @@ components:
         uncredited: { $ref: "#/components/schemas/Holding", description: "For an operator's key: the deposits to wallets that were closed by then." }
         closure_awaits: { type: string, enum: [over_sum, frozen, write_off, in_flight], description: "For an operator's key: what keeps the wallets open that the operators have voted to close." }
         wallet_warning: { type: string, description: "For people: it lacks a wallet key, or a new wallet waits for its ledger." }
+        missing_wallets: { type: array, items: { type: integer }, description: "The open wallets whose key the signer should have, and has not loaded." }
         moves:
           type: object
           description: "For an operator's key, once there has been a vote to move old coins. The budget is all zeros while they are stopped."

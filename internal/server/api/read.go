@@ -171,7 +171,7 @@ func health(c *call, who reader) error {
 		TimeMS: max(0, h.Summary.Time.UnixMilli()), PlanVersion: h.Summary.Version,
 		DamagedSegments: h.Disk.Damaged, ScrubbedMS: max(0, h.Disk.ScrubbedAt.UnixMilli()),
 		VectorSigning: h.VectorSigning, SigningAlarm: h.SigningAlarm, DiskWarning: h.DiskWarning, WalletWarning: c.discreet(h.WalletWarning),
-		StalledWallets: h.Overview.Stalled,
+		StalledWallets: h.Overview.Stalled, MissingWallets: h.MissingWallets,
 	}
 	for _, p := range h.Peers {
 		peer := wire.PeerHealth{Name: p.Name, Connected: p.Connected, Keyless: p.Keyless, Lag: p.Lag, Problem: p.Problem, PlanVersion: p.Speaks}
@@ -188,10 +188,31 @@ func health(c *call, who reader) error {
 		closed := h.Overview.Closed
 		out.WrittenOff, out.Uncredited, out.ClosureAwaits = holdingOf(closed.WrittenOff), holdingOf(closed.Uncredited), string(closed.Awaits)
 	}
+	if c.oversees() {
+		out.Delays, out.OtherStalls = delaysOf(h.Delays), otherStallsOf(h.Lacks)
+	}
 	for _, s := range h.Stalls {
 		out.Stalls = append(out.Stalls, wire.Stall{Cause: string(s.Cause), Reason: c.discreet(s.Reason)})
 	}
 	return c.answerAlone(out)
+}
+
+func delaysOf(delays []replica.Stall) (told []wire.Stall) {
+	for _, d := range delays {
+		told = append(told, wire.Stall{Cause: string(d.Cause), Reason: d.Reason})
+	}
+	return told
+}
+
+func otherStallsOf(lacks []replica.Lack) (told []wire.Stall) {
+	for _, l := range lacks {
+		where := fmt.Sprint("in treasury ", l.Lowest)
+		if l.Count > 1 {
+			where = fmt.Sprintf("in %d treasuries, of which the first is %d", l.Count, l.Lowest)
+		}
+		told = append(told, wire.Stall{Cause: string(l.Cause), Reason: where + ", " + l.Reason})
+	}
+	return told
 }
 
 func holdingOf(h treasury.Holding) wire.Holding {

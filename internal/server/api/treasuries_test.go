@@ -343,3 +343,27 @@ func TestAReaderAsksForEveryonesOnlyWhereItReads(t *testing.T) {
 		t.Errorf("it is shown %+v", e.Request)
 	}
 }
+
+// delayed is a signer at which requests are held, and treasury 2 is out of funds.
+type delayed struct{ Group }
+
+func (g delayed) Health() signer.Health {
+	h := g.Group.Health()
+	h.Delays = []replica.Stall{{Cause: replica.Held, Reason: "some are"}}
+	h.Lacks = []replica.Lack{{Stall: replica.Stall{Cause: replica.NoFunds, Reason: "it is empty"}, Lowest: 2, Count: 1}}
+	return h
+}
+
+func TestHealthTellsOnlyOperatorsWhatWaitsInOtherTreasuries(t *testing.T) {
+	h := many(t)
+	h.served = delayed{h.Group}
+	for _, narrow := range []wire.Health{ok[wire.Health](h, h.readAt(1, backEnd, "health", "")), ok[wire.Health](h, h.readAt(1, operator, "health", ""))} {
+		if narrow.Delays != nil || narrow.OtherStalls != nil {
+			t.Errorf("a credential for one treasury is told %+v", narrow)
+		}
+	}
+	told := ok[wire.Health](h, h.readAt(request.All, operator, "health", ""))
+	if len(told.Delays) != 1 || !slices.Equal(told.OtherStalls, []wire.Stall{{Cause: "no-funds", Reason: "in treasury 2, it is empty"}}) {
+		t.Errorf("an operator is told %+v", told)
+	}
+}

@@ -18,6 +18,9 @@ type Health struct {
 	Detail string
 	Stalls []replica.Stall // what keeps payments from going through
 	Lacks  []replica.Lack  // not for requesters
+	Delays []replica.Stall // likewise
+	// UnconfirmedSince is when the oldest unconfirmed template came to be that, or zero.
+	UnconfirmedSince time.Time
 	// FrozenSince is when the oldest deposit that is still frozen was, or zero.
 	FrozenSince time.Time
 
@@ -32,6 +35,7 @@ type Health struct {
 	VectorSignatures uint64 // inputs signed by it in this run
 	SigningAlarm     string // why a check of its own signatures failed, if one ever has
 	WalletWarning    string // if it lacks a wallet key, or holds a new wallet back
+	MissingWallets   []int  // the open ones that count on a key which it has not loaded
 
 	DiskWarning string // it is slow, it holds the backup too, or it or the ledger node's is running out of room
 	LedgerLow   bool   // the ledger node's disk is
@@ -69,7 +73,7 @@ type PeerHealth struct {
 	Name           string
 	Connected      bool
 	Keyless        bool // it has no key of the wallet, so it signs no payment
-	Unable         bool // it says that it signs nothing: it recovers, has halted or lacks the ledger
+	Unable         bool // it says that it recovers, has halted, or lacks the ledger or a wallet key
 	Timely         bool // its blocks are making their rounds
 	Twins          bool // it has signed two blocks for one round
 	Problem        string
@@ -148,8 +152,8 @@ func (l *loop) describe(now time.Time) Health {
 	r := l.replica.Report(now)
 	h := Health{
 		Member: l.self, Phase: r.Phase, Detail: r.Detail, Stalls: r.Stalls, Lacks: l.replica.Lacks(), FirstRetired: l.replica.FirstRetired(),
-		FrozenSince: l.replica.FrozenSince(),
-		Ready:       r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Intact,
+		FrozenSince: l.replica.FrozenSince(), Delays: l.replica.Delays(now), UnconfirmedSince: l.replica.UnconfirmedSince(),
+		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Intact,
 		Era: r.Era, Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,
 		Signatures: r.Signatures, Widened: r.Widened, Disk: l.replica.Upkeep(), DamagedAt: l.damagedAt.Load(),
 		Waits: map[string]time.Duration{
@@ -163,7 +167,11 @@ func (l *loop) describe(now time.Time) Health {
 	if shared := l.cfg.BackupShared; shared != nil && shared.Load() {
 		h.DiskWarning = strings.TrimPrefix(h.DiskWarning+"; "+BackupSharedWarning, "; ")
 	}
-	h.WalletWarning = l.walletWarning()
+	missing := l.committee.Missing(l.self, l.members.wallets.Has)
+	h.WalletWarning = l.walletWarning(missing)
+	for _, w := range missing {
+		h.MissingWallets = append(h.MissingWallets, w.Number())
+	}
 	h.VectorSigning, h.VectorSignatures = l.members.wallets.Vector(), l.members.wallets.VectorSignatures()
 	if cause := l.cfg.SigningAlarm.Cause(); cause != nil {
 		h.SigningAlarm = cause.Error()

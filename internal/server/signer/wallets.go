@@ -3,13 +3,15 @@ package signer
 import (
 	"fmt"
 	"strings"
+
+	"quorate/internal/base/bitcoin"
 )
 
 // walletWarning says which wallet keys the signer lacks, and what else keeps it from being ready for a new wallet.
-func (l *loop) walletWarning() string {
+func (l *loop) walletWarning(missing []*bitcoin.Wallet) string {
 	const remedy = "put its file beside the signer's keys, and send SIGHUP"
 	var warnings []string
-	for _, w := range l.committee.Missing(l.self, l.members.wallets.Has) {
+	for _, w := range missing {
 		warnings = append(warnings, fmt.Sprintf("this signer has not loaded its key of wallet %d, %s, so it signs for none of that wallet's coins; %s", w.Number(), w.Key(l.self), remedy))
 	}
 	switch key, ledger := l.replica.AwaitsWallet(); {

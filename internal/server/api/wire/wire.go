@@ -200,14 +200,19 @@ type Health struct {
 	VectorSigning   bool         `json:"vector_signing,omitempty"`   // it is in use
 	SigningAlarm    string       `json:"signing_alarm,omitempty"`    // why a check of its own signatures failed
 	Peers           []PeerHealth `json:"peers"`
-	StalledWallets  int          `json:"stalled_wallets,omitzero"` // how many of the first have too few holders at work
-	Wallets         []Holding    `json:"wallets,omitempty"`        // by number, and only for an operator's key
-	Moves           *Moves       `json:"moves,omitempty"`          // likewise, once the operators have voted for them
+	StalledWallets  int          `json:"stalled_wallets,omitzero"`  // how many of the first have too few holders at work
+	MissingWallets  []int        `json:"missing_wallets,omitempty"` // the open ones whose key it should have, and has not loaded
+	Wallets         []Holding    `json:"wallets,omitempty"`         // by number, and only for an operator's key
+	Moves           *Moves       `json:"moves,omitempty"`           // likewise, once the operators have voted for them
 
 	// These are only for an operator's key too.
 	WrittenOff    Holding `json:"written_off,omitzero"`     // with wallets that are closed, or were closing
 	Uncredited    Holding `json:"uncredited,omitzero"`      // the deposits to wallets that were closed by then
 	ClosureAwaits string  `json:"closure_awaits,omitempty"` // what keeps the wallets open that the operators have voted to close
+	// Delays hold up some money in any treasury, while the rest is paid.
+	Delays []Stall `json:"delays,omitempty"`
+	// OtherStalls has each cause that stalls some treasuries after the first.
+	OtherStalls []Stall `json:"other_stalls,omitempty"`
 }
 
 // Holding is what all treasuries have in one of the group's wallets, without the coins that a transaction is about to spend.
