@@ -111,6 +111,7 @@ lint: $(GOLANGCI)
 
 # The source goes along, since the manual links to it.
 release:
+	@git ls-files --error-unmatch Makefile >/dev/null || { echo "a release is made in a git checkout, which lists its files"; exit 1; }
 	rm -rf dist/$(RELEASE)
 	mkdir -p dist/$(RELEASE)
 	$(GO_BUILD) -o dist/$(RELEASE)/quorate ./cmd/quorate

@@ -647,6 +647,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A fleet's packed names stayed with the closed group](packed-names-after-a-succession.md)
 - [A group that was founded anew still misses the earlier charter's deposits](deposits-to-an-earlier-charter.md)
 - [A reload waited for a dead KMS](a-reload-waited-for-a-kms.md)
+- [Small things, and mismatches with other programs](small-things-and-mismatches.md)
 
 ## Speed
 

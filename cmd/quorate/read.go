@@ -46,6 +46,9 @@ func statusCommand() *cobra.Command {
 			}
 			return s.StatusVia(ctx, signer, ids...)
 		})
+		if no, answered := errors.AsType[*client.Error](err); answered && no.Field == "requester" && *whose == "" {
+			err = fmt.Errorf("%w. Give --requester NAME", err)
+		}
 		if *via == "" {
 			s.countConfirmations(ctx, results)
 		}

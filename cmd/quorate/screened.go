@@ -108,6 +108,7 @@ func (v *vote) isReturned(ctx context.Context) (bool, error) {
 	d, err := ask(ctx, v.session, func(ctx context.Context) (client.ScreenedDeposit, error) {
 		return v.ScreenedDeposit(ctx, v.change.Returns.Coin.Text())
 	})
+	v.returned = d
 	return d.ReturnTo == v.change.Returns.To, err
 }
 

@@ -18,13 +18,14 @@ import (
 // A vote is one operator's approval of a change: it is shown, checked, sent and reported.
 type vote struct {
 	session
-	cmd    *cobra.Command
-	dryRun bool
-	change charter.Change
-	now    review.Rules
-	held   client.Preview // of a policy or a cancel
-	due    *review.Due    // of a resume
-	done   bool           // all is as the change would leave it
+	cmd      *cobra.Command
+	dryRun   bool
+	change   charter.Change
+	now      review.Rules
+	held     client.Preview         // of a policy or a cancel
+	due      *review.Due            // of a resume
+	returned client.ScreenedDeposit // of a return
+	done     bool                   // all is as the change would leave it
 }
 
 // These annotate a command whose vote is about the group.
@@ -211,6 +212,9 @@ func (v *vote) show(ctx context.Context) (err error) {
 	if !v.json {
 		printChange(v.now, v.change)
 		printHeld(v.change.Action, v.held)
+	}
+	if d := v.returned; d.Coin != "" && !v.json {
+		fmt.Fprintf(stdout, "  it is %d satoshis, paid to %s (index %d)\n", d.ScreenedAmount, printable(d.Address), d.AddressIndex)
 	}
 	switch v.change.Action {
 	case charter.SetPolicy:

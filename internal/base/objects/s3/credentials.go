@@ -12,6 +12,8 @@ const (
 	keyLasts = time.Second
 	// roleWithin bounds each call for a role's credentials. All calls of the store wait for those.
 	roleWithin = 5 * time.Second
+	// renewAgain is the pause after a renewal that failed.
+	renewAgain = time.Minute
 )
 
 // Key is a credential. A temporary one has a token.
@@ -34,7 +36,7 @@ func Reread(first Key, read func() (Key, error)) Credentials {
 // otherwise at the instance's metadata service. Nothing is asked before the first call of a store.
 func Role(region string) Credentials {
 	direct := &http.Client{Timeout: roleWithin, Transport: &http.Transport{DisableKeepAlives: true}}
-	return Credentials{&credentials.IAM{Client: direct, Region: region}}
+	return Credentials{&renewer{Provider: &credentials.IAM{Client: direct, Region: region}}}
 }
 
 // rereader is a [credentials.Provider]. The library calls it under a lock.
@@ -54,4 +56,29 @@ func (r *rereader) RetrieveWithCredContext(*credentials.CredContext) (credential
 	}
 	r.readAt = time.Now()
 	return credentials.Value{AccessKeyID: r.key.ID, SecretAccessKey: r.key.Secret, SessionToken: r.key.Token, SignerType: credentials.SignatureV4}, nil
+}
+
+// renewer keeps a temporary key in use until it has expired. The library asks for the next one well before that, and would
+// fail every call while it gets none. It calls this under a lock too.
+type renewer struct {
+	credentials.Provider
+	last     credentials.Value
+	keptTill time.Time // after a renewal that failed
+}
+
+func (r *renewer) IsExpired() bool { return !time.Now().Before(r.keptTill) && r.Provider.IsExpired() }
+
+func (r *renewer) Retrieve() (credentials.Value, error) { return r.RetrieveWithCredContext(nil) }
+
+func (r *renewer) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {
+	next, err := r.Provider.RetrieveWithCredContext(cc)
+	switch left := time.Until(r.last.Expiration); {
+	case err == nil:
+		r.last = next
+	case left > 0:
+		r.keptTill = time.Now().Add(min(left, renewAgain))
+	default:
+		return next, err
+	}
+	return r.last, nil
 }

@@ -48,6 +48,7 @@ var errBusy = errors.New("the server asks for another try later")
 // Server is a connection to an endpoint. Many stores may share it.
 type Server struct {
 	core      *minio.Core
+	once      *minio.Core // it repeats no call
 	transport *http.Transport
 }
 
@@ -62,15 +63,25 @@ func NewServer(endpoint, region string, from Credentials) (*Server, error) {
 		return nil, err
 	}
 	transport.Proxy, transport.ResponseHeaderTimeout = nil, 0 // see [patiently]
-	core, err := minio.NewCore(u.Host, &minio.Options{
-		Creds: credentials.New(from.provider), Region: region, Secure: u.Scheme == "https", Transport: vetted{watched{transport}}, MaxRetries: tries,
-	})
+	key := credentials.New(from.provider)
+	connect := func(tries int) (*minio.Core, error) {
+		core, err := minio.NewCore(u.Host, &minio.Options{
+			Creds: key, Region: region, Secure: u.Scheme == "https", Transport: vetted{watched{transport}}, MaxRetries: tries,
+		})
+		if err == nil { // the library would replace any host of AWS's by the dual-stack one, which a firewall may not expect
+			core.SetS3EnableDualstack(strings.Contains(u.Host, ".dualstack."))
+		}
+		return core, err
+	}
+	core, err := connect(tries)
 	if err != nil {
 		return nil, err
 	}
-	// The library would replace any host of AWS's by the dual-stack one, which a firewall may not expect.
-	core.SetS3EnableDualstack(strings.Contains(u.Host, ".dualstack."))
-	return &Server{core, transport}, nil
+	once, err := connect(1)
+	if err != nil {
+		return nil, err
+	}
+	return &Server{core, once, transport}, nil
 }
 
 // Location is a place in a bucket.
@@ -222,7 +233,7 @@ func (s *store) Delete(ctx context.Context, names ...string) error {
 	}
 	close(doomed)
 	_, err := patiently(ctx, s.Server, call{once: true}, func(ctx context.Context) (none struct{}, err error) {
-		for failed := range s.core.RemoveObjects(ctx, s.bucket, doomed, minio.RemoveObjectsOptions{}) {
+		for failed := range s.once.RemoveObjects(ctx, s.bucket, doomed, minio.RemoveObjectsOptions{}) {
 			err = about(failed.ObjectName, explain(failed.Err))
 		}
 		return none, errors.Join(err, ctx.Err())

@@ -2,6 +2,8 @@ package s3_test
 
 import (
 	"errors"
+	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"quorate/internal/base/objects"
@@ -46,5 +48,19 @@ func TestBadPlacesAreRefused(t *testing.T) {
 		if _, err := s3.ParseLocation(location); err == nil {
 			t.Errorf("the location %q was taken", location)
 		}
+	}
+}
+
+func TestADeleteHasNoSecondTry(t *testing.T) {
+	var tries atomic.Int32
+	fake := s3test.NewFake(t, func(w http.ResponseWriter, r *http.Request) bool {
+		if !r.URL.Query().Has("delete") {
+			return false
+		}
+		tries.Add(1)
+		return s3test.Refuse(w, http.StatusGatewayTimeout, "GatewayTimeout")
+	})
+	if err := open(t, fake.URL, "s3://bucket", s3test.Key).Delete(t.Context(), "a/1"); err == nil || tries.Load() != 1 {
+		t.Errorf("%d tries give %v", tries.Load(), err)
 	}
 }

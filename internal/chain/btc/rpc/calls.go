@@ -89,7 +89,8 @@ func (c *Client) explainLack(ctx context.Context, at Block, refusal *btcjson.RPC
 	if refusal.Code == btcjson.ErrRPCBlockNotFound && c.Call(ctx, &told, "getblockchaininfo") == nil && told.Pruned && told.PruneHeight == nil {
 		return c.Pruned(at.Height)
 	}
-	return c.noAnswer(fmt.Sprintf("it named block %d and then lacked it, as when several nodes share one url: %s", at.Height, refusal.Message))
+	return c.noAnswer(fmt.Sprintf("it named block %d and then lacked it, as when several nodes share one url, "+
+		"or one that began from a snapshot has yet to fetch its old blocks: %s", at.Height, refusal.Message))
 }
 
 // Pruned returns the error of a node that has deleted a block.
