@@ -37,13 +37,12 @@ func refsOf(n *node, round uint64, authors Set) (refs []Ref) {
 
 var small = make([]byte, 100)
 
-// For a few seconds the liars hold back signer 4's blocks, and shun the anchors. Then the network is sound. From
+// For a while the liars hold back signer 4's blocks, and shun the anchors. Then the network is sound. From
 // then on they send each block to three signers, just before those stop lingering for it.
 func TestLiarsThatGoOnAfterOwningTheNetworkCostUnderFiveSeconds(t *testing.T) {
-	knownbug.Expect(t, "five connected honest signers took")
 	var slowest time.Duration
 	for rounds := uint64(66); rounds < 66+21; rounds++ {
-		took := lingerAfterOwningTheNetwork(t, rounds)
+		took := lingerAfterOwningTheNetwork(t, rounds, false)
 		slowest = max(slowest, took)
 		t.Logf("sound from round %d: it was decided after %v", rounds, took)
 	}
@@ -52,32 +51,79 @@ func TestLiarsThatGoOnAfterOwningTheNetworkCostUnderFiveSeconds(t *testing.T) {
 	}
 }
 
-func lingerAfterOwningTheNetwork(t *testing.T, rounds uint64) time.Duration {
-	const far = 4
+// The same, but one liar has also used up every linger until then. Honest signers that far apart would need such waits.
+func TestLiarsThatHaveLongPassedForASlowNetworkCostUnderFiveSeconds(t *testing.T) {
+	knownbug.Expect(t, "five connected honest signers took")
+	if took := lingerAfterOwningTheNetwork(t, 110, true); took > 5*time.Second {
+		t.Errorf("five connected honest signers took %v", took)
+	}
+}
+
+// Without signer 4 the liars can keep every anchor undecided, so some climb must last for several of the longest lingers.
+func TestLiarsCannotStopTheOrderOnANetworkThatIsReallySlow(t *testing.T) {
+	s := newSiege(func(from, _ int) time.Duration {
+		if from == farSigner {
+			return 1500 * time.Millisecond
+		}
+		return time.Millisecond
+	})
+	near, round, began := s.nodes[0], uint64(1), s.now
+	for near.next <= 6 {
+		if near.Last() >= round {
+			for liar := 5; liar < 7; liar++ {
+				s.show(s.forge(round, liar, small, s.shunningAnchor(round)...), s.nodes)
+			}
+			round++
+		}
+		if s.run(time.Millisecond); s.now.Sub(began) > 2*time.Minute {
+			t.Fatalf("round %d is undecided at round %d", near.next, near.top)
+		}
+	}
+	t.Logf("it took %v", s.now.Sub(began))
+	s.check(t, Everyone(5), 0)
+}
+
+const farSigner = 4
+
+func (s *siege) show(b *Block, to []*node) {
+	for _, n := range to {
+		n.Add(s.now, b.Author, b)
+	}
+}
+
+// shunningAnchor returns the parents of a liar's block.
+func (s *siege) shunningAnchor(round uint64) []Ref {
+	near := s.nodes[0]
+	anchor := near.committer.slotAuthor(round-1, 0)
+	if anchor == farSigner {
+		anchor = near.committer.slotAuthor(round-1, 1)
+	}
+	return refsOf(near, round-1, Everyone(7).Without(farSigner).Without(anchor))
+}
+
+func lingerAfterOwningTheNetwork(t *testing.T, rounds uint64, dawdling bool) time.Duration {
 	owned := true
 	s := newSiege(func(from, _ int) time.Duration {
-		if owned && from == far {
+		if owned && from == farSigner {
 			return time.Hour
 		}
 		return time.Millisecond
 	})
 	near, round := s.nodes[0], uint64(1)
-	lie := func(to []*node, parents []Ref) {
-		for liar := 5; liar < 7; liar++ {
-			b := s.forge(round, liar, small, parents...)
-			for _, n := range to {
-				n.Add(s.now, liar, b)
-			}
-		}
-		round++
+	nearlyDue := func() bool {
+		due, ok := near.Due(s.now)
+		return ok && due.Sub(s.now) <= time.Millisecond
 	}
+	var late *Block
 	for near.Last() < rounds {
-		anchor := near.committer.slotAuthor(round-1, 0)
-		if anchor == far {
-			anchor = near.committer.slotAuthor(round-1, 1)
+		if round < rounds && near.Last() >= round && late == nil {
+			parents := s.shunningAnchor(round)
+			s.show(s.forge(round, 5, small, parents...), s.nodes)
+			late, round = s.forge(round, 6, small, parents...), round+1
 		}
-		if round < rounds && near.Last() >= round {
-			lie(s.nodes, refsOf(near, round-1, Everyone(7).Without(far).Without(anchor)))
+		if late != nil && (!dawdling || nearlyDue() || near.Last() > late.Round) {
+			s.show(late, s.nodes)
+			late = nil
 		}
 		s.run(time.Millisecond)
 	}
@@ -88,10 +134,13 @@ func lingerAfterOwningTheNetwork(t *testing.T, rounds uint64) time.Duration {
 	}
 	began := s.now
 	for near.next <= rounds && s.now.Sub(began) < time.Minute {
-		s.run(time.Millisecond)
-		if due, ok := near.Due(s.now); ok && near.top >= round && due.Sub(s.now) <= time.Millisecond {
+		if s.run(time.Millisecond); nearlyDue() && near.top >= round {
+			parents := refsOf(near, near.top-1, Everyone(5))
 			round = near.top
-			lie(s.nodes[:3], refsOf(near, round-1, Everyone(5)))
+			for liar := 5; liar < 7; liar++ {
+				s.show(s.forge(round, liar, small, parents...), s.nodes[:3])
+			}
+			round++
 		}
 	}
 	s.check(t, Everyone(5), 0)
