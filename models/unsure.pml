@@ -1,0 +1,134 @@
+/* Which peers may bring a signer level, when disks are lost: internal/core/group/assurance.go.
+ *
+ * A quorum has acknowledged one request. Disks are then lost, and signers get level with each other. The request is
+ * forgotten if a quorum that lacks it can go on. Levelling is one step here; forget.pml has its races.
+ *
+ * By default at most LIARS signers lie or lack what they once had. With NOTICED nobody lies, and any number of disks are
+ * lost, but no disk passes for a checked original. With LIMIT_ONE_HIDDEN one may, which is beyond the fault model. */
+
+#include "common.pml"
+
+/* What a signer says of its disk. */
+#define CHECKED 0
+#define UNSURE 1 /* a copy, an empty disk, or one whose backup is out of reach */
+#define LYING 2
+
+#ifdef OLD_RULE
+#define CHECKED_NEEDED (QUORUM - 1)
+#else
+#ifdef BUG_TWO_UNSURE_WITNESSES
+#define CHECKED_NEEDED (QUORUM - LIARS - 1)
+#else
+#define CHECKED_NEEDED (QUORUM - LIARS)
+#endif
+#endif
+
+#ifdef LIMIT_ONE_HIDDEN
+#define HIDDEN 1
+#else
+#define HIDDEN 0
+#endif
+
+bool request_kept = true;  /* no quorum that lacks the request can go on */
+bool five_go_on = true;    /* an unsure signer gets level among an honest quorum that has no more than LIARS such */
+
+typedef Signer {
+	byte says;
+	byte level;  /* it has got level since its start, and makes blocks */
+	byte holds;  /* the request */
+	byte forgot; /* it has lost the request, and not got level since */
+	byte hides;  /* it forgot, and says that it is checked */
+	byte name
+}
+#include "signers.pml"
+
+byte checked, unsure, faults, hiding;
+bool learns;
+
+/* The signer hears from the peers that suit an attacker best: all that lack the request, and the others only if it must. */
+inline get_level() {
+	count_signers(j != i && !peer.holds && peer.says != UNSURE);
+	checked = count;
+	count_signers(j != i && !peer.holds && peer.says == UNSURE);
+	learns = checked < CHECKED_NEEDED || checked + count < QUORUM - 1;
+	count_signers(j != i && peer.says != UNSURE);
+	checked = count;
+	if
+	:: checked >= CHECKED_NEEDED ->
+#ifndef OLD_RULE
+		GOAL(me.forgot && checked < QUORUM - 1, "goal: a lost disk gets level beside an unsure one");
+#endif
+		me.holds = me.holds || learns;
+		printf("%d is level, and has the request: %d\n", me.name, me.holds);
+		me.says = CHECKED; me.level = true; me.forgot = false; me.hides = false
+	:: else
+	fi
+}
+
+inline lose_disk() {
+	me.forgot = me.forgot || me.holds;
+	me.holds = false;
+	me.level = false
+}
+
+inline step() {
+	d_step {
+		count_signers(j != i && (peer.forgot || peer.says == LYING));
+		faults = count;
+		count_signers(j != i && peer.hides);
+		hiding = count
+	}
+	if
+	:: me.says = UNSURE; me.level = false; me.hides = false; printf("%d starts unsure, having lost nothing\n", me.name)
+#ifdef NOTICED
+	:: lose_disk(); me.says = UNSURE; me.hides = false; printf("%d starts unsure, on an old or empty disk\n", me.name)
+	:: hiding < HIDDEN -> lose_disk(); me.says = CHECKED; me.hides = true; printf("%d goes back together with its backup\n", me.name)
+#else
+	:: faults < LIARS + HIDDEN -> lose_disk(); me.says = UNSURE; printf("%d starts unsure, on an old or empty disk\n", me.name)
+	:: faults < LIARS -> lose_disk(); me.says = CHECKED; printf("%d goes back together with its backup\n", me.name)
+#endif
+	:: !me.level -> get_level()
+	fi
+}
+
+inline check() {
+	count_signers(!peer.holds && (peer.level || peer.says == LYING));
+	CHECK(request_kept, count < QUORUM);
+#ifndef ONLY_SAFETY
+	count_signers(peer.says == CHECKED);
+	checked = count;
+	count_signers(peer.says == UNSURE);
+	unsure = MIN(count, LIARS);
+	CHECK(five_go_on, !unsure || checked + unsure < QUORUM || checked >= CHECKED_NEEDED);
+#endif
+	checked = 0; unsure = 0; faults = 0; hiding = 0; learns = false
+}
+
+/* A liar has acknowledged the request, denies it, and says that it is checked. */
+active proctype group() {
+	atomic {
+		name_signers();
+#ifndef NOTICED
+		pick(faults, 0, LIARS);
+#endif
+		for (i : 0 .. N - 1) {
+			me.says = (i < faults -> LYING : CHECKED);
+			me.level = i >= faults;
+			me.holds = i >= faults && i < QUORUM;
+			printf("%d lies: %d, and has the request: %d\n", i, i < faults, me.holds)
+		}
+		faults = 0;
+		sort_signers()
+	}
+	do
+	:: atomic {
+		pick(i, 0, N - 1);
+		if
+		:: me.says != LYING -> step()
+		:: else
+		fi;
+		check();
+		sort_signers()
+	}
+	od
+}
