@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 )
 
 // Status is the plan after one epoch, as far as that is small. It never changes, so any goroutine may keep and read it.
@@ -34,14 +35,15 @@ type Status struct {
 	Overview    treasury.Overview
 	Extent      treasury.Extent
 
-	Busy        bool
-	ChangeIsDue bool
-	ChecksTime  bool // or will, once there is something to date
-	LacksRoom   bool
-	AwaitsViews bool
-	WantsView   uint64
-	Learnt      treasury.Learnt
-	Closing     treasury.Closing
+	Busy           bool
+	ChangeIsDue    bool
+	ChecksTime     bool // or will, once there is something to date
+	LacksRoom      bool
+	AwaitsViews    bool
+	TakesAbilities bool
+	WantsView      uint64
+	Learnt         treasury.Learnt
+	Closing        treasury.Closing
 
 	GroupRules treasury.Rules
 	First      First
@@ -62,6 +64,7 @@ type Member struct {
 	Speaks     int  // the latest plan that its program knows, or 0 if it has no such block
 	Full       bool // it has no room for new requests
 	Missed     bool // a wallet is stalled for want of it
+	Ability    charter.Ability
 	Clock      treasury.ClockSetting
 	ClockRound uint64 // of the block that showed that setting
 	Reading    treasury.LastReading
@@ -80,13 +83,14 @@ func statusOf(t *treasury.Treasury, members int) *Status {
 		Treasuries: t.Treasuries(), Active: t.Active(), Overview: t.Overview(), Extent: t.Extent(),
 		Busy: t.Busy(), ChangeIsDue: t.ChangeIsDue(), ChecksTime: t.ChecksTime() || t.ClocksDisagree(), LacksRoom: t.LacksRoom(),
 		AwaitsViews: t.AwaitsViews(), WantsView: t.WantsView(), Learnt: t.Learnt(), Closing: t.Closing(),
-		GroupRules: t.GroupRules(),
-		First:      First{Summary: first.Summary(), Rules: t.Rules(), Holdup: first.Holdup(), BelowFloor: first.BelowFloor(), ShareUpTo: first.ShareUpTo()},
-		Members:    make([]Member, members),
+		GroupRules: t.GroupRules(), TakesAbilities: t.TakesAbilities(),
+		First:   First{Summary: first.Summary(), Rules: t.Rules(), Holdup: first.Holdup(), BelowFloor: first.BelowFloor(), ShareUpTo: first.ShareUpTo()},
+		Members: make([]Member, members),
 	}
 	for seat := range s.Members {
 		m := &s.Members[seat]
 		m.Speaks, m.Full, m.Missed = t.Speaks(seat), t.Full(seat), t.Missed(seat)
+		m.Ability = t.Ability(seat)
 		m.Clock, m.ClockRound = t.ClockSetting(seat)
 		m.Reading, m.Alarm, m.Gathering = t.LastReading(seat), t.Alarm(seat), t.Gathering(seat)
 	}

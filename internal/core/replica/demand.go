@@ -39,6 +39,7 @@ type demand struct {
 	confirmations *confirmations
 	milestones    *milestones
 	closing       *closing
+	readiness     *readiness
 
 	setting  treasury.ClockSetting // the signer's
 	setAfter uint64                // its last round before that
@@ -63,7 +64,12 @@ func (d *demand) wantsRound(now time.Time) bool {
 func (d *demand) pressed() bool {
 	return d.admission.takesRequests() || d.order.Active() || d.intake.hasControlCalls() || d.answerer.awaitsBlocks() || d.index.awaitsRounds() ||
 		d.standing.Stage() == group.Settling || d.plan.Status().Members[d.self].Speaks < d.cfg.Limits.Speaks || d.milestones.awaitsRounds() ||
-		d.closing.owesReady() || d.plan.Status().Members[d.self].Missed
+		d.closing.owesReady() || d.plan.Status().Members[d.self].Missed || d.owesAbility()
+}
+
+func (d *demand) owesAbility() bool {
+	_, owed := d.readiness.owedAbility(d.plan.Status())
+	return owed
 }
 
 // endsGathering reports whether requests have waited long enough to share a transaction, by this

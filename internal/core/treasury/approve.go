@@ -23,7 +23,7 @@ func (t *Treasury) takeApprovals(approvals []*charter.Approval, out *Outcome) {
 			approval = &charter.Approval{Member: approval.Member, Change: approval.Change.Envelope(), Expires: approval.Expires}
 		}
 		change := approval.Change
-		if !t.has(change.Treasury) {
+		if !t.has(change.Treasury) || g.isAbility(approval) {
 			continue
 		}
 		book, a := t.bookOf(change.Treasury, t.wake)
@@ -216,9 +216,9 @@ func (t *Treasury) ChangeIsDue() bool {
 
 // Wants reports whether ordering an approval could change anything. It could not if the approval is for an earlier
 // version or an unknown treasury, has expired, is pointless, meets an objection or is counted already.
-// Nobody may have a [Caution] ordered: only its own signer decides when it holds.
+// Nobody may have a [Caution] or an ability ordered: only its own signer decides when it holds.
 func (t *Treasury) Wants(approval *charter.Approval) bool {
-	if !t.has(approval.Change.Treasury) || approval.Change == Caution {
+	if !t.has(approval.Change.Treasury) || approval.Change == Caution || t.group().isAbility(approval) {
 		return false
 	}
 	defer paged.Catch(&t.failed)

@@ -61,6 +61,8 @@ func (a *account) explainLine(why reason) string {
 		return a.explainLowRate()
 	case a.full():
 		return "too many transactions are unconfirmed"
+	case a.wallets.holders.waiting:
+		return "the signers that hold an old wallet's keys have yet to say that they are at work"
 	case why != forTurn && a.vets() && a.pool.Aside() > 0:
 		return "it needs coins of an old wallet, and too few of the signers that hold that wallet's keys are at work"
 	case why == forRelease:

@@ -77,6 +77,7 @@ func (g *group) begin(epoch uint64, in []Input) Span {
 	}
 	advice, floor := g.market.advice(), g.market.floor
 	g.observe(in)
+	g.hearHolders(in)
 	if g.since(6) && (g.market.advice() != advice || g.market.floor != floor) {
 		g.roster.unrated = g.roster.work[later].Len()
 	}
@@ -91,6 +92,7 @@ func (g *group) begin(epoch uint64, in []Input) Span {
 // end closes an epoch.
 func (g *group) end() {
 	g.restMoves()
+	g.wallets.holders.endEpoch(g.records.store)
 	if !g.deadlines.Peek().indexed() {
 		g.deadlines.Get().index()
 	}

@@ -206,7 +206,7 @@ func (t *Treasury) wakeMovers() (turn movers) {
 		}
 		return turn
 	}
-	if !g.knowsHolders() {
+	if !g.knowsHolders() || !g.wallets.mayPlan(&g.agreement) {
 		return turn
 	}
 	rank := m.highestRank()
@@ -270,7 +270,7 @@ func (m *moves) countFlying(f *flight, sign int) {
 }
 
 // knowsHolders reports whether a stalled wallet would have shown by now. An idle group sees no outage, and a template is for ever.
-// A payment can't wait to find out, but a move can. While every member holds every wallet, none stalls.
+// A move is in no hurry, so it waits that long under every plan.
 func (g *group) knowsHolders() bool {
 	return holdersOf(g.committee, g.wallets.open) == 1<<g.charter.Size()-1 || g.epoch-g.moves.Peek().rested > 2*awayEpochs
 }

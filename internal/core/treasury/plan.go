@@ -63,6 +63,10 @@ func (a *account) plan(p *pass) {
 	if b.more = false; a.paused() {
 		return
 	}
+	if !a.wallets.mayPlan(a.agreed) {
+		b.more = true
+		return
+	}
 	a.raiseFees(p)
 	if !a.nodesTake(a.rate) {
 		return

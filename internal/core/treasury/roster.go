@@ -43,6 +43,7 @@ const (
 	partClosing       = partArrivals + 9
 	partVacated       = partArrivals + 20
 	partWallets       = partArrivals + 21
+	partHolders       = partArrivals + 22
 	partScreeningSums = partArrivals + 25
 	partRekeying      = partArrivals + 26
 	partMoves         = partArrivals + 30

@@ -11,7 +11,8 @@ import (
 // request and its other coins. So while a wallet is stalled, every pick is vetted, and sets aside the old coins that it meets:
 // see [pool.Pool.Vet]. They still count as funds, and a request that can't do without them waits with no template.
 //
-// The order shows an outage only after a few epochs. A template that was planned before then waits for the missing holder.
+// Before [holdersAnswer], the order shows an outage only after a few epochs, and a template that was planned before then waits
+// for the missing holder. Later plans ask the holders first: see holders.go.
 
 // awayEpochs is after how many without a block a holder counts as away. A wrong guess costs little, so it is far less than silentEpochs.
 const awayEpochs = 8
@@ -20,15 +21,22 @@ func (g *agreement) away(member int) bool { return g.epoch-g.market.heard[member
 
 // findStalled comes after an epoch's deposits, in a group that has several wallets.
 func (g *group) findStalled() {
-	w, c := &g.wallets, g.committee
-	var present uint32
-	for member := range g.charter.Size() {
-		if !g.away(member) {
-			present |= 1 << member
-		}
+	w := &g.wallets
+	before := w.signable
+	if g.has(holdersAnswer) {
+		w.countAnswers(&g.agreement)
+	} else {
+		w.signable = g.signableByAbsences()
 	}
+	if w.signable < before { // some treasuries can take coins back
+		g.roster.unrated = g.roster.work[later].Len()
+	}
+	w.everStalled = w.everStalled || w.signable > 0
+}
+
+func (g *group) signableByAbsences() (signable int) {
+	w, c, present := &g.wallets, g.committee, ^g.membersWhere(g.away)
 	signers := func(wallet int) int { return min(bits.OnesCount32(holdersOf(c, wallet)&present), g.charter.Threshold) }
-	signable := 0
 	if latest := c.Wallet().Number(); signers(latest) == g.charter.Threshold { // or no pick would do better than another
 		for wallet := 0; signers(wallet) < g.charter.Threshold; wallet++ {
 			if w.holdings[wallet].Coins > 0 || w.uncounted > 0 {
@@ -36,16 +44,14 @@ func (g *group) findStalled() {
 			}
 		}
 	}
-	if signable < w.signable { // some treasuries can take coins back
-		g.roster.unrated = g.roster.work[later].Len()
-	}
-	w.signable, w.everStalled = signable, w.everStalled || signable > 0
+	return signable
 }
 
-// Missed reports whether a wallet is stalled for want of a member. Its next block may end that, even in a group that is idle.
+// Missed reports whether a wallet is stalled for want of a member. Its next blocks may end that, even in a group that is idle.
 func (t *Treasury) Missed(member int) bool {
 	g := t.group()
-	return g.wallets.signable > 0 && g.away(member) && g.committee.Holds(member, g.wallets.signable-1)
+	w := &g.wallets
+	return w.signable > 0 && w.able(&g.agreement, w.signable-1)&w.missing(&g.agreement)&(1<<member) != 0
 }
 
 // vets reports whether picks must keep off some wallets.

@@ -87,6 +87,7 @@ const (
 	noteRejected
 	noteReleased
 	noteWrittenOff
+	noteAsked
 )
 
 // extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.

@@ -40,6 +40,7 @@ type wallets struct {
 
 	signable    int // the wallets below this one are stalled: see signable.go
 	everStalled bool
+	holders     holders
 
 	closed
 	survey survey
@@ -146,6 +147,7 @@ func (w *wallets) save(s *paged.Store) {
 }
 
 func (w *wallets) load(s *paged.Store) {
+	w.holders.load(s)
 	s.ReadIfAny(walletsKey, func(r *codec.Reader) {
 		w.latest, w.censusAfter, w.uncounted = r.Int(bitcoin.MaxWallets-1), r.Uvarint(), uint32(r.Int(charter.MaxTreasuries))
 		w.signable, w.everStalled = r.Int(w.latest), r.Bool()

@@ -19,7 +19,6 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 )
 
 func amending(p *charter.Replacement) charter.Change {
@@ -169,7 +168,11 @@ func TestACardThatGivesUpAnOldKeyMustLeaveFiveHoldersAtWork(t *testing.T) {
 
 // withALostKey returns a group whose seat 6 holds only wallet 1, in which treasuries 0 and 1 each have old coins and new.
 func withALostKey(t *testing.T, edits ...func(*charter.Charter)) (*treasurytest.World, *walletBook) {
-	w := groupUnder(treasury.Version, 2, edits...)
+	return withALostKeyUnder(t, treasury.Version, edits...)
+}
+
+func withALostKeyUnder(t *testing.T, plan int, edits ...func(*charter.Charter)) (*treasurytest.World, *walletBook) {
+	w := groupUnder(plan, 2, edits...)
 	w.Group = w.Group.Seating(charter.Transition{Era: 1, Seat: 6}, "hal", chartertest.Stranger("hal"))
 	restart(w)
 	b := newWalletBook(t, w)
@@ -218,17 +221,6 @@ func TestPaymentsKeepOffAWalletThatTooFewCanSignFor(t *testing.T) {
 		require.Zero(t, w.First().Summary().Pending, "no coin stays aside")
 		b.checkHoldings()
 	}
-}
-
-func TestTheFirstPaymentOfAnOutageKeepsOffTheOldWallet(t *testing.T) {
-	knownbug.Expect(t, "spends from wallet 0")
-	w, _ := withALostKey(t)
-	w.Planned = func(_ uint64, tx *bitcoin.Template) {
-		oldest, _ := tx.Wallets()
-		require.Equal(t, 1, oldest, "it spends from wallet %d", oldest)
-	}
-	w.Withdraw("first", 50_000)
-	must(step(w, func(member int, _ *treasury.Payload) bool { return member != 4 && member != 5 }))
 }
 
 // The ledger would take such an output for change, which the plan has not counted.

@@ -91,6 +91,34 @@ func TestFiveHoldersOfTheNewWalletPayWhileTheOldOneIsStalled(t *testing.T) {
 	c.wantWalletsToAddUp()
 }
 
+// The group is idle when the two go, so no epoch shows that before the requests come.
+func TestNoPaymentWaitsForTheHoldersThatAnIdleGroupHasLost(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"a seat without the key", "a missing file"} {
+		t.Run(how, func(t *testing.T) {
+			c := newCalm(t, 1, 300)
+			if how == "a missing file" {
+				c.rekey(6)
+				c.rekeying.loaded[c.group.Committee.Wallet().At(0).Key(6)] = time.Hour
+			} else {
+				c.replace(6, keyLost)
+				c.rekey()
+			}
+			c.ledger.depositAt(bitcoin.Place{}.In(1), c.mint(5, 2e8, 3e8))
+			c.play(3 * time.Second)
+			epoch := c.report(2).Epoch
+			c.keepDown(4, 5)
+			c.play(5 * time.Second)
+			require.Less(t, c.report(2).Epoch, epoch+4, "the group rests")
+
+			c.sendAmounts(50_000, 60_000, 70_000)
+			c.play(3 * time.Second)
+			require.EqualValues(t, 3, c.nodes[2].process.replica.Status().Overview.Totals.Confirmed, c.describe())
+			require.NoError(t, c.Err)
+		})
+	}
+}
+
 func TestAGroupComesBackFromItsBackupsAfterSeveralWallets(t *testing.T) {
 	t.Parallel()
 	c := newBacked(t)
