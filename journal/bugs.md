@@ -139,6 +139,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A signer keeps an idle group busy](idle-rounds-and-twins.md)
 - [A few cut links made rounds 80 times longer](lingering-for-skipped-rounds.md)
 - [Nine stalled seeds, and the stalls that liars still cause](nine-stalled-seeds.md)
+- [Liars used up the lingers that their attack had made long](lingers-after-an-attack.md)
 - [Blocks behind a twin kept two signers out for 256 rounds](stranded-behind-a-twin.md)
 - [A signer that built on a hoard was left out](letting-go-of-a-hoard.md)
 - [Each twin cost a fetch](passing-twins-on.md)
@@ -154,6 +155,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 
 ## Admission, coins and fees
 
+- [Payments waited for holders that could not sign](asking-the-holders.md)
 - [The reserve for a fan-out burnt a payout file's last ids](cushion-burnt-ids.md)
 - [A fan-out spent what a batch's last request needed](cushion-refused-batch.md)
 - [A batch that began with its largest amounts was paid one at a time](largest-first.md)
