@@ -89,7 +89,8 @@ func (s *stock) quiet(now time.Time) []rated {
 		average += all[i].rate * float64(len(f.stocked)) / float64(s.calls)
 	}
 	all = slices.DeleteFunc(all, func(r rated) bool { return r.rate > quietShare*average })
-	slices.SortFunc(all, func(a, b rated) int { return cmp.Compare(a.rate, b.rate) })
+	// By exact rates, batches would be all single calls, which cost the signers most.
+	slices.SortStableFunc(all, func(a, b rated) int { return cmp.Compare(int(a.rate), int(b.rate)) })
 	return all
 }
 
