@@ -148,7 +148,8 @@ type Client struct {
 	*group
 	treasury     uint32
 	retryIfShort bool
-	whose        string // see [Client.StatusOf]
+	whose        string            // see [Client.StatusOf]
+	whoseByID    map[string]string // likewise, for a batch of reviews
 }
 
 // group is what the clients of a group's treasuries share.

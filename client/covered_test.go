@@ -30,7 +30,7 @@ func TestAProvedResultKeepsOnlyWhatItsReceiptCovers(t *testing.T) {
 	}
 	for _, told.Status = range []Status{Pending, Received, Confirmed} {
 		said := testimony{words: []word{wordOf(&told)}, covered: make([]bool, 1)}
-		said.cover([]int{0}, nil, func(uint32) string { return told.Requester }, true)
+		said.cover([]int{0}, nil, func(ref) string { return told.Requester }, true)
 		for field, v := range reflect.ValueOf(said.words[0].result()).Fields() {
 			if !v.IsZero() && !slices.Contains(covered, field.Name) {
 				t.Errorf("a result that is %v keeps one signer's %s", told.Status, field.Name)

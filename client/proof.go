@@ -208,7 +208,7 @@ func (c *Client) examine(in *era, a *wire.Results, batch *[64]byte) (testimony, 
 			singles = r.Split(facts)
 		}
 		fresh := batch != nil && in.checker.verifier.CheckBatch(r, *batch, sent.Batch) == nil
-		t.cover(sent.Results, singles, c.requesterIn, fresh)
+		t.cover(sent.Results, singles, c.requesterOf, fresh)
 	}
 	if left > 0 && len(a.Receipts) > 0 {
 		t.coverRepeats()
@@ -216,14 +216,16 @@ func (c *Client) examine(in *era, a *wire.Results, batch *[64]byte) (testimony, 
 	return t, nil
 }
 
-// requesterIn returns whose requests the client asks about in a treasury, or "" if that is not known.
-func (c *Client) requesterIn(treasury uint32) string { return cmp.Or(c.whose, c.identity.in(treasury)) }
+// requesterOf returns whose request the client asks about under an id, or "" if that is not known.
+func (c *Client) requesterOf(r ref) string {
+	return cmp.Or(c.whoseByID[r.id], c.whose, c.identity.in(r.treasury))
+}
 
-func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, requesterIn func(uint32) string, fresh bool) {
+func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, requesterOf func(ref) string, fresh bool) {
 	for i, index := range indexes {
 		w := &t.words[index]
 		t.covered[index] = true
-		if name := requesterIn(w.treasury); name == "" || w.requester != name {
+		if name := requesterOf(w.ref()); name == "" || w.requester != name {
 			continue
 		}
 		// Only what the receipt covers is kept, since no other signer need be asked.

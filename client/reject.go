@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/server/api/wire"
 )
@@ -23,18 +22,5 @@ const MaxReason = request.MaxReason
 // With no error, the request is Refused and will never be paid. Or, if the operators are the approvers, it is still
 // Pending, and needs more of their rejections. If it has passed its review, the error has CodeTooLate.
 func (c *Client) RejectWithdrawal(ctx context.Context, requester string, w Withdrawal, reason string) (Result, error) {
-	if bad := request.CheckReason(reason); bad != nil {
-		return c.unsent(w, bad), bad
-	}
-	r, err := c.review(ctx, requester, w, func(text *request.Body, requester, id, address string, amount bitcoin.Amount) {
-		text.AddRejection(requester, id, address, amount, reason)
-	})
-	switch {
-	case r.Status == Refused && r.Error.Code != CodeConflict:
-		return r, nil
-	case err == nil && r.Status != Pending:
-		r.Error = wire.NewError(request.ErrReviewOver)
-		return r, request.ErrReviewOver
-	}
-	return r, err
+	return c.decideOne(ctx, Decision{Verdict: Rejecting, Withdrawal: w, Requester: requester, Reason: reason})
 }

@@ -209,7 +209,7 @@ func (c *Client) statuses(ctx context.Context, from *endpoint, got *wire.Results
 		got.Receipts = nil
 	}
 	t, err := c.examine(from.era, got, nil)
-	owed := func(w word) bool { return lacksReceipt(w) && c.requesterIn(w.treasury) != "" }
+	owed := func(w word) bool { return lacksReceipt(w) && c.requesterOf(w.ref()) != "" }
 	if err != nil || c.keepReceipts && slices.ContainsFunc(t.words, owed) {
 		c.router.shun(from.signer)
 	}

@@ -90,6 +90,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Three alerts missed an outage, or invented one](alerts-that-missed.md)
 - [One open post stopped every treasury's webhooks](an-open-post-stopped-the-stream.md)
 - [The gateway ignored `wait` for approvals and bumps](the-gateway-ignored-wait.md)
+- [Cancelling a list of held requests got most of them paid](cancels-travelled-one-by-one.md)
 
 ## Bitcoin
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -99,23 +100,34 @@ func onlyRequester(p *charter.Policy) (string, error) {
 	return p.Requesters[0].Name, nil
 }
 
-// cancelOwn goes on after a no, and stops at the first unknown outcome.
+// cancelOwn cancels all at once, since the end of one request can let those behind it be paid.
 func cancelOwn(ctx context.Context, s session, ids []string) (problems error) {
-	for _, id := range ids {
-		r, err := ask(ctx, s, func(ctx context.Context) (client.Result, error) { return s.Cancel(ctx, id) })
+	list := make([]client.Decision, len(ids))
+	for i, id := range ids {
+		list[i] = client.Decision{Verdict: client.Cancelling, Withdrawal: client.Withdrawal{ID: id}}
+	}
+	deciding, stop := context.WithTimeout(ctx, s.timeout*time.Duration(1+len(ids)/client.MaxTogether))
+	defer stop()
+	var unknown []error
+	for i, outcome := range s.DecideTogether(deciding, list) {
+		id, r, err := ids[i], outcome.Result, classify(outcome.Err)
 		if onlyReviews(ctx, s, err) {
 			return errors.Join(problems, errApproverCancels)
 		}
 		if err != nil {
 			err = fmt.Errorf("%q: %w", id, err)
 		}
-		if _, unknown := errors.AsType[exitError](err); unknown {
-			return errors.Join(problems, fmt.Errorf("%w\nIt may still be paid, and so may the ids after it. Run this again", err))
+		if _, open := errors.AsType[exitError](err); open {
+			unknown = append(unknown, err)
+			continue
 		}
 		problems = errors.Join(problems, err, printResult(s, r))
 		if err == nil && r.Address == "" && !s.json {
 			fmt.Fprintln(stdout, "No withdrawal had that id, and now none can. If you meant another, it may still be paid.")
 		}
+	}
+	if len(unknown) > 0 {
+		return errors.Join(problems, fmt.Errorf("%w\nIt may still be paid, and so may any other id with no result. Run this again", unknown[0]))
 	}
 	return problems
 }

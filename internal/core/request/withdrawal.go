@@ -100,6 +100,9 @@ func (b *Body) AddTo(treasury uint32, id, address string, amount bitcoin.Amount)
 	b.text = append(strconv.AppendUint(t, uint64(treasury), 10), '}')
 }
 
+// Len returns how many bytes the items have so far.
+func (b *Body) Len() int { return len(b.text) }
+
 // Bytes returns the body. Call it after the last Add.
 func (b *Body) Bytes() []byte {
 	if b.RetryIfShort {

@@ -31,7 +31,7 @@ type call struct {
 	params  wire.Params
 	bad     error // the first fault in the parameters read so far
 
-	decisions errgroup.Group
+	bumps errgroup.Group
 }
 
 func (c *call) number(name string, absent, low, high uint64) uint64 {

@@ -2,11 +2,15 @@ package gateway
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
@@ -57,4 +61,28 @@ func TestAPauseHoldsUpNoCancelAndNoOtherTreasurysRows(t *testing.T) {
 		return w.group.Totals().Refused >= 600 && get[wire.Results](g, "treasuries/1/status?id=b").Results[0].Status == client.Refused
 	})
 	w.group.Change(charter.Change{Action: charter.Resume, Treasury: 1})
+}
+
+// The first claims the volume that is left, and the rest wait behind it.
+func TestCancellingAListOfHeldRequestsPaysNone(t *testing.T) {
+	w := newWorld(t)
+	p := w.group.Charter().Policy
+	p.VolumeLimit, p.VolumeWindow = 500_000, time.Hour
+	p.Controls = charter.Controls{ReviewAbove: 2000, Approvals: 1, Approvers: []charter.Approver{{Name: "desk", Key: desk.Public().(ed25519.PublicKey)}}}
+	w.adopt(0, &p)
+	shop, amounts := w.start(0), append([]int64{150_000, 400_000}, slices.Repeat([]int64{3000}, 100)...)
+	w.key = desk
+	var items, approvals, ids []string
+	for i, amount := range amounts {
+		id := fmt.Sprint("r", i)
+		items, approvals = append(items, item(id, amount)), append(approvals, item(id, amount, `,"approve":"exchange"`))
+		ids = append(ids, `"`+id+`"`)
+	}
+	all := func(outcome string, n int) string { return strings.TrimSpace(strings.Repeat(outcome+" ", n)) }
+	shop.pay("withdrawals", all("pending", len(items)), items...)
+	ask[wire.Results](w.start(0), 200, "POST", "withdrawals", `{"withdrawals":[`+strings.Join(approvals, ",")+`]}`)
+	require.EqualValues(t, len(ids)-1, get[client.Balance](shop, "balance").HeldRequests, "the approvals kept their order")
+
+	results := ask[wire.Results](shop, 200, "POST", "cancel", `{"ids":[`+strings.Join(ids[1:], ",")+`]}`).Results
+	require.Equal(t, all("refused:cancelled", len(ids)-1), outcomes(results))
 }

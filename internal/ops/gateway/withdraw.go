@@ -11,8 +11,8 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// maxDecisions bounds a call's cancels and approvals in progress. Each is a signed batch to several signers.
-const maxDecisions = 32
+// maxBumps bounds a call's bumps in progress. Each is a signed batch to several signers.
+const maxBumps = 32
 
 var (
 	errBadWait    = request.Errorf(request.CodeMalformed, "wait", "wait for received, committed, submitted or confirmed: a refusal ends any wait")
@@ -61,7 +61,7 @@ func cancel(c *call) error {
 // submit keeps the order of each treasury's items. Treasuries share no funds, so none waits for another.
 func (c *call) submit(items []request.Withdrawal, until client.Status) []client.Result {
 	results := make([]client.Result, len(items))
-	c.decisions.SetLimit(maxDecisions)
+	c.bumps.SetLimit(maxBumps)
 	var open sync.WaitGroup
 	open.Add(len(results))
 	rows := map[uint32][]row{}
@@ -101,20 +101,28 @@ func (c *call) submitInOrder(rows []row, until client.Status) {
 			c.start(&s, *r.Withdrawal, until, r.finish)
 		}
 		c.client.SendTogether(c.ctx, s.withdrawals)
+		for i, outcome := range c.client.Treasury(rows[0].Treasury).DecideTogether(c.ctx, s.decisions) {
+			s.decided[i](outcome.Result, outcome.Err)
+		}
 		s.unjudged.Wait()
 		rows = rows[n:]
 	}
 }
 
-// A stage is either a batch of withdrawals, or a run of cancels, reviews and bumps, which travel one by one.
+// A stage is either a batch of withdrawals, or a run of cancels, reviews and bumps. Only bumps travel one by one.
 type stage struct {
 	withdrawals []client.Sending
-	unjudged    sync.WaitGroup  // its items that are neither answered nor postponed
-	unanswered  *sync.WaitGroup // its items and those of earlier stages
+	decisions   []client.Decision
+	decided     []func(client.Result, error) // for each of those
+	unjudged    sync.WaitGroup               // its items that are neither answered nor postponed
+	unanswered  *sync.WaitGroup              // its items and those of earlier stages
 }
 
 func stageLength(rows []row) (n int) {
-	for n < min(len(rows), client.MaxTogether) && rows[n].Decides() == rows[0].Decides() {
+	if !rows[0].Decides() {
+		rows = rows[:min(len(rows), client.MaxTogether)]
+	}
+	for n < len(rows) && rows[n].Decides() == rows[0].Decides() {
 		n++
 	}
 	return n
@@ -147,13 +155,16 @@ func (c *call) start(s *stage, item request.Withdrawal, until client.Status, fin
 	case err != nil:
 		done(unsent, err)
 	case item.Cancel:
-		c.decide(func() { done(treasury.Cancel(c.ctx, item.ID)) })
+		s.decide(client.Decision{Verdict: client.Cancelling, Withdrawal: client.Withdrawal{ID: item.ID}}, done)
 	case item.Bump > 0:
-		c.decide(func() { done(treasury.Bump(c.ctx, item.ID, int64(item.Bump))) })
+		c.bumps.Go(func() error {
+			done(treasury.Bump(c.ctx, item.ID, int64(item.Bump)))
+			return nil
+		})
 	case item.Reason != "":
-		c.decide(func() { done(treasury.RejectWithdrawal(c.ctx, item.Reviews, c.withdrawalOf(item), item.Reason)) })
+		s.decide(client.Decision{Verdict: client.Rejecting, Withdrawal: c.withdrawalOf(item), Requester: item.Reviews, Reason: item.Reason}, done)
 	case item.Reviews != "":
-		c.decide(func() { done(treasury.ApproveWithdrawal(c.ctx, item.Reviews, c.withdrawalOf(item))) })
+		s.decide(client.Decision{Verdict: client.Approving, Withdrawal: c.withdrawalOf(item), Requester: item.Reviews}, done)
 	default:
 		w := c.withdrawalOf(item)
 		progress := follow(c.ctx, treasury, w, until, answered, finish)
@@ -161,11 +172,8 @@ func (c *call) start(s *stage, item request.Withdrawal, until client.Status, fin
 	}
 }
 
-func (c *call) decide(work func()) {
-	c.decisions.Go(func() error {
-		work()
-		return nil
-	})
+func (s *stage) decide(d client.Decision, done func(client.Result, error)) {
+	s.decisions, s.decided = append(s.decisions, d), append(s.decided, done)
 }
 
 func (c *call) withdrawalOf(item request.Withdrawal) client.Withdrawal {

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/server/api"
+	"quorate/internal/server/api/apitest"
+)
+
+// ordering is a group that notes the ids of each batch, once.
+type ordering struct {
+	*apitest.Group
+
+	mu      sync.Mutex
+	seen    [][64]byte
+	batches [][]string
+}
+
+func (w *world) noteBatches() *ordering {
+	g := &ordering{Group: w.group}
+	w.handler = api.Handler(func(string) (api.Group, bool) { return g, true })
+	return g
+}
+
+func (g *ordering) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !slices.Contains(g.seen, b.Signature) {
+		var ids []string
+		for _, item := range b.Items {
+			ids = append(ids, item.ID)
+		}
+		g.seen, g.batches = append(g.seen, b.Signature), append(g.batches, ids)
+	}
+	return g.Group.Submit(ctx, b)
+}
+
+func (g *ordering) ordered() [][]string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Clone(g.batches)
+}
+
+func cancels(ids ...string) (list []Decision) {
+	for _, id := range ids {
+		list = append(list, Decision{Verdict: Cancelling, Withdrawal: Withdrawal{ID: id}})
+	}
+	return list
+}
+
+func outcomesOf(all []Decided) string {
+	var said []string
+	for _, d := range all {
+		text := fmt.Sprint(d.ID, " ", d.Status)
+		if no := finalError(d.Err); no != nil {
+			text += " " + string(no.Code)
+		} else if d.Err != nil {
+			text += " " + d.Err.Error()
+		}
+		said = append(said, text)
+	}
+	return strings.Join(said, ", ")
+}
+
+func TestAListOfCancelsIsOneBatchAndEachHasItsOwnOutcome(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		w.review()
+		w.submit(withdrawal("a", 20_000), withdrawal("b", 20_000))
+		g := w.noteBatches()
+		got := w.client.DecideTogether(w.Context(), cancels("a", "paid", "", "never", "b", "a"))
+		require.Equal(w.T, "a refused, paid confirmed too_late,  unknown invalid_id, never refused, b refused, a refused", outcomesOf(got))
+		require.Equal(w.T, [][]string{{"a", "paid", "never", "b", "a"}}, g.ordered())
+		w.must(CheckReceipt(w.group.Charter(), got[4].Result))
+	})
+}
+
+func TestMoreCancelsThanABatchTakesGoNewestFirst(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		w.review()
+		w.submit(withdrawal("first", 20_000), withdrawal("last", 20_000))
+		ids := []string{"first"}
+		for i := range request.MaxBatch {
+			ids = append(ids, fmt.Sprint(i))
+		}
+		ids = append(ids, "last")
+		g := w.noteBatches()
+		for i, d := range w.connect(Config{Key: w.group.Secrets.Requester}).DecideTogether(w.Context(), cancels(ids...)) {
+			if d.ID != ids[i] || d.Status != Refused || d.Err != nil {
+				w.Fatalf("%s has %+v", ids[i], d)
+			}
+		}
+		batches := g.ordered()
+		require.Len(w.T, batches, 2)
+		require.Equal(w.T, []string{"last", "first"}, batches[0][:2])
+	})
+}
+
+func TestABatchOfDecisionsFitsItsBody(t *testing.T) {
+	longest := decision{Decision: Decision{
+		Verdict: Rejecting, Withdrawal: withdrawal(strings.Repeat(`"`, request.MaxID), 20_000), Requester: strings.Repeat("n", 64), Reason: strings.Repeat(`\`, MaxReason),
+	}}
+	text, n, _ := fillBatch(slices.Repeat([]decision{longest}, request.MaxBatch))
+	require.Less(t, n, request.MaxBatch)
+	require.LessOrEqual(t, len(request.AppendTag(text.Salted(), [32]byte{})), request.MaxBody)
+}
+
+func TestReviewsOfSeveralRequestersKeepTheirOrderAndTheirProofs(t *testing.T) {
+	h := start(t)
+	p := h.Charter().Policy
+	p.ReviewAbove, p.Approvals = 10_000, 1
+	h.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &p})
+	var list []Decision
+	for i, id := range []string{"a", "b", "same", "same"} {
+		from, name := h.Client, chartertest.RequesterName
+		if i%2 == 1 {
+			from, name = h.another(func(c *Config) { c.Key = shop }), "shop"
+		}
+		asked := withdrawal(id, int64(20_000+i))
+		_, err := from.Withdraw(h.ctx, asked, Pending)
+		h.must(err)
+		list = append(list, Decision{Verdict: Approving, Withdrawal: asked, Requester: name})
+	}
+	list = append(list, Decision{Verdict: Approving, Withdrawal: withdrawal("typo", 20_000), Requester: "shop"})
+	got := h.another(func(c *Config) { c.Key, c.KeepReceipts = h.group.Secrets.Keys[0].Identity, true }).DecideTogether(h.ctx, list)
+	for i, d := range got[:4] {
+		if d.Err != nil || d.Status < Received || d.Requester != list[i].Requester || d.Amount != list[i].Amount {
+			t.Errorf("decision %d has %+v", i, d)
+		}
+		h.must(CheckReceipt(h.Charter(), d.Result))
+	}
+	require.Equal(t, "typo unknown not_found", outcomesOf(got[4:]))
+}
