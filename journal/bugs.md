@@ -127,6 +127,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [One request too many for the floor held up all](one-request-too-many.md)
 - [Sharers were held below the floor one by one](sharers-below-the-floor.md)
 - [A child's change was listed as a deposit](a-child-before-its-parent.md)
+- [A sweep or a return can't be sped up](change-in-a-sweep.md), which is still open
 
 ## Ordering
 
@@ -185,6 +186,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [An estimate turned down rows that were then paid](estimates-that-turned-rows-down.md)
 - [An id was refused for the funds that its own batch had taken](refused-for-what-overtook-it.md)
 - [A copy of a row was refused for what a later row took](a-copy-of-a-row-was-refused.md)
+- [Two more refusals that came too soon](two-refusals-too-soon.md)
 
 ## The volume limit and clocks
 

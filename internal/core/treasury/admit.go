@@ -55,7 +55,7 @@ type openID struct {
 
 // admitAll goes through an epoch's batches, and returns the answers that are wanted, and the bumps that are yet to be judged.
 func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer, bumps []bump) {
-	t.group().doubts.observe(in, t.group().epoch, t.group().feed.position)
+	t.group().doubts.observe(in, t.group().epoch, t.group().creditedUpTo())
 	for _, block := range in {
 		for place, batch := range block.Payload.Batches {
 			if !t.group().since(6) {
@@ -296,7 +296,7 @@ func (a *account) keepOrder(l *look, hash uint64, w *request.Withdrawal, refusal
 		}
 		l.awaiting[a.number] = true
 	case a.mayBeOvertaken(refusal, why):
-		l.passages = append(l.passages, passage{account: a, open: true, hash: hash})
+		l.passages = append(l.passages, a.openPassage(hash, refusal))
 	case len(l.passages) > 0 && why == nil && refusal == "":
 		l.passages = append(l.passages, passage{account: a, taken: w.Amount + a.wallet.Margin(a.rate)})
 	}

@@ -334,6 +334,32 @@ func TestWhatWasSetAsideIsReceivedAfterARepeal(t *testing.T) {
 	require.Equal(t, treasury.Closed{}, c.closed())
 }
 
+func TestNoRequestIsRefusedWhileWhatWasSetAsideComesBack(t *testing.T) {
+	c := newCloser(t, 8, 1)
+	c.ConfirmAfter = 1e6
+	c.pay(bitcoin.Place{}, 1e8)
+	runFor(c.World, 10)
+	answer(c.World, "stuck", 9e7) // which keeps the wallet open
+	c.vote(1e8)
+	require.False(t, c.closesWithin(20, func() {}))
+	for range 4000 {
+		c.pay(bitcoin.Place{Index: 1}, 1000)
+	}
+	c.pay(bitcoin.Place{}, 1e9)
+	require.False(t, c.closesWithin(20, func() {}))
+	require.Len(t, c.listed(true), 4001)
+
+	carryOut(c.World, charter.Change{Action: charter.Repeal, Treasury: charter.Group})
+	require.NotEmpty(t, c.listed(true))
+	a := ask(c.World, "large", 5e8)
+	for range 40 {
+		if undecided(a) {
+			a = ask(c.World, "large", 5e8)
+		}
+	}
+	require.Empty(t, code(a))
+}
+
 func TestNothingIsWrittenOffBeforeTheClosingPoint(t *testing.T) {
 	c := newCloser(t, 8, 1)
 	c.pay(bitcoin.Place{}, 5000)

@@ -103,3 +103,26 @@ func TestACopyOfARowIsNotRefusedForWhatALaterRowTook(t *testing.T) {
 		require.Equal(t, request.CodeInsufficientFunds, code(answer(w, "another", 1_200_000)))
 	}
 }
+
+// Its own turn never judged the funds. With the second row's sum back, it would seem to lack them.
+func TestARowThatWasTooDearIsNotRefusedAfterALaterRow(t *testing.T) {
+	for plan, want := range map[int]request.Code{7: request.CodeInsufficientFunds, 8: request.CodeShortOfFunds} {
+		w := groupUnder(plan, 1, func(c *charter.Charter) { c.Policy.MaxFee = 100 })
+		w.FeeRate = 30
+		depositCoins(w, 0, 1, 1_000_000)
+		depositCoins(w, 0, 41, 37_000)
+		amount := w.Summary().Spendable + 20_000
+		require.Equal(t, request.CodeFeeLimit, code(answer(w, "first", amount)))
+		for look := range 2 {
+			w.Withdraw("first", amount)
+			w.Withdraw("second", 400_000)
+			in := w.Next()
+			if look == 1 {
+				in[0].Payload.MarkSecondLook(0, 0)
+			}
+			w.Run(in)
+		}
+		require.NotEqual(t, request.Unknown, must(w.Lookup(requester, "second")).Status)
+		require.Equal(t, want, code(answer(w, "first", amount)), "plan %d", plan)
+	}
+}

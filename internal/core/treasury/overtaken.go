@@ -13,7 +13,8 @@ import (
 // a client sends it to several signers, and a signer gives an undecided batch a second look.
 //
 // Invariant: no request is refused for good for the funds or the volume that later ones of its own batch took. The
-// treasury remembers that sum by the hash of its id.
+// treasury remembers that sum by the hash of its id. If its own turn ended before the funds were judged, as with a verdict on its fees,
+// no sum shows what it would have been told later. So from plan 8 on, all funds then count as taken.
 //
 // Such an id has no record, so there is room only for the latest: overtakenPages of overtakenInPage.
 const (
@@ -33,6 +34,7 @@ var (
 type passage struct {
 	account *account
 	open    bool
+	funded  bool           // an open one was not found to lack funds
 	hash    uint64         // of an open one's id
 	taken   bitcoin.Amount // at most, by an admitted one
 }
@@ -44,6 +46,11 @@ func (a *account) mayBeOvertaken(refusal request.Code, why *request.Error) bool 
 		return true
 	}
 	return a.agreed.has(openRowsKeepOrder) && why != nil && why != errShort && !a.charter.OnBitcoin()
+}
+
+// openPassage returns that of a request which [account.mayBeOvertaken].
+func (a *account) openPassage(hash uint64, refusal request.Code) passage {
+	return passage{account: a, open: true, hash: hash, funded: a.agreed.has(openRowsKeepOrder) && refusal != request.CodeInsufficientFunds}
 }
 
 // noteOvertaken ends a look.
@@ -60,6 +67,9 @@ func (l *look) noteOvertaken() {
 		}
 	}
 	for _, p := range l.passages {
+		if p.funded && p.taken > 0 {
+			p.taken = bitcoin.MaxAmount
+		}
 		if p.open && p.taken > 0 {
 			p.account.addTaken(p.hash, p.taken)
 		}
@@ -100,6 +110,9 @@ func (a *account) errOvertaken(refusal request.Code, hash uint64, requester int,
 	}
 	c := a.newCandidate(requester, w)
 	c.funds, c.room, c.quota = c.funds+taken, min(c.room+taken, a.rules.Policy().VolumeLimit), c.quota-taken
+	if refusal == request.CodeInsufficientFunds && w.Amount <= c.funds && a.agreed.has(openRowsKeepOrder) { // whatever else it lacks
+		return errFundsTaken
+	}
 	switch lack, _ := a.lackOf(&c); {
 	case lack == forFunds, lack == forVolume, lack == forQuota:
 		return nil

@@ -72,6 +72,14 @@ func (g *group) owesSetAside() bool {
 	return g.wallets.late.aside.From < g.wallets.late.aside.To && !g.pastClosingPoint()
 }
 
+// creditedUpTo returns the position up to which the treasuries have all of the ledger's deposits. No refusal rests on a later one.
+func (g *group) creditedUpTo() uint64 {
+	if g.owesSetAside() {
+		return 0
+	}
+	return g.feed.position
+}
+
 // receiveSetAside comes before an epoch's entries of the ledger.
 func (t *Treasury) receiveSetAside() {
 	g := t.group()
