@@ -12,6 +12,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/audit/live"
 )
 
@@ -71,7 +72,13 @@ func TestADepositThatIsOlderThanTheListIsNotTakenForALatePayment(t *testing.T) {
 }
 
 func TestALatePaymentIsMarkedBeforeTheGroupHasAppliedIt(t *testing.T) {
-	require.Equal(t, []fate{0, fateUncredited}, fatesOf(t, someChain(t), 0))
+	require.Equal(t, fateUncredited, fatesOf(t, someChain(t), 0)[1])
+}
+
+// The group has neither credited the first deposit nor recorded it, since it has yet to apply that block.
+func TestALatePaymentJustBelowTheClosuresHeightIsMarkedAtOnce(t *testing.T) {
+	knownbug.Expect(t, "it passes for credited")
+	require.NotZero(t, fatesOf(t, someChain(t), 0)[0], "it passes for credited")
 }
 
 func TestOnBitcoinPlan7MayHaveLeftAnEarlierBlocksDepositUncredited(t *testing.T) {

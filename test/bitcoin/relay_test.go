@@ -64,13 +64,15 @@ func wantChildren(t *testing.T, newWallet bool, rates ...int64) {
 	asked := regtest.Withdrawals("stuck", 1)
 	before, err := w.Withdraw(w.ctx, asked, client.Submitted)
 	w.must(err)
+	var version uint64
 	if newWallet {
 		w.rotate(w.Charter.Wallet(), 0, 1, 2, 3, 4, 5, 6)
+		version++ // it voids the votes that wait
 	}
 	for i, rate := range rates {
 		policy := w.Charter.Policy
 		policy.MinFeeRate = bitcoin.Amount(rate)
-		w.enact(charter.Change{Action: charter.SetPolicy, Version: uint64(i), Policy: &policy})
+		w.enact(charter.Change{Action: charter.SetPolicy, Version: version + uint64(i), Policy: &policy})
 		for range 2 {
 			_, err := w.miner.Forge(w.ctx, w.tip(), wire.NewTxOut(0, []byte{0x51}))
 			w.must(err)

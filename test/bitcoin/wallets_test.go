@@ -113,7 +113,7 @@ func TestTwoRotationsLoseNoDepositThroughAReorganisationAndARebuiltIndex(t *test
 	w.deposit(coinIn(first, 0, 150), coinIn(second, 0, 150), coinIn(third, 0, 150))
 	policy := w.Charter.Policy
 	policy.Addresses = 200
-	w.enact(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+	w.enact(charter.Change{Action: charter.SetPolicy, Version: 2, Policy: &policy}) // each new wallet has raised the version
 	w.awaitDeposits(20)
 
 	w.wipe(4)

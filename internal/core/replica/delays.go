@@ -2,8 +2,11 @@ package replica
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -26,7 +29,11 @@ func (r *Replica) Delays(now time.Time) (delays []Stall) {
 	}
 	all, l := r.Status().Overview, r.running.monitor
 	if all.Held > 0 && !all.GroupClosed { // a handover passes them on
-		delays = append(delays, Stall{Held, fmt.Sprintf("%d admitted requests are held, and the status of each says why", all.Held)})
+		reason := fmt.Sprintf("%d admitted requests are held, and the status of each says why", all.Held)
+		if all.Treasuries > 1 && len(l.survey.holding) > 0 {
+			reason += fmt.Sprint("; the first treasury that has some is ", l.survey.firstHeld)
+		}
+		delays = append(delays, Stall{Held, reason})
 	}
 	if all.Frozen > 0 {
 		delays = append(delays, Stall{Frozen, fmt.Sprintf("%d deposits are frozen, or have yet to go back", all.Frozen)})
@@ -49,4 +56,29 @@ func (l *monitor) noteOldest(now time.Time, flights *treasury.Flights) {
 		return
 	}
 	l.oldest = spell{}
+}
+
+func holdsRequests(v *plan.View, n uint32) bool {
+	if v.Overview().Held == 0 {
+		return false
+	}
+	a, err := v.Account(n)
+	return err == nil && a.Summary().HeldRequests > 0 // whoever needs the treasury meets the error too, and deals with it
+}
+
+func (s *survey) noteHolding(n uint32, holds bool) {
+	switch {
+	case !holds:
+		delete(s.holding, n)
+	case len(s.holding) == 0:
+		s.holding, s.firstHeld = map[uint32]bool{n: true}, n
+	default:
+		s.holding[n] = true
+	}
+}
+
+func (s *survey) findFirstHeld() {
+	if len(s.holding) > 0 {
+		s.firstHeld = slices.Min(slices.Collect(maps.Keys(s.holding)))
+	}
 }

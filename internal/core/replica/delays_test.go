@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/plan/plantest"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 )
@@ -60,4 +61,27 @@ func TestATransactionThatStaysUnconfirmedIsADelay(t *testing.T) {
 	require.Equal(t, start.Add(time.Minute), note(time.Minute))
 	require.True(t, w.Settle(1000))
 	require.Zero(t, note(time.Hour))
+}
+
+func TestTheSurveyFindsTheFirstTreasuryThatHoldsRequests(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e6))
+	policy := *w.Policy()
+	policy.ReviewAbove, policy.Delay = 1e6, time.Second
+	w.Create(5, &policy)
+	for _, n := range []uint32{4, 2} {
+		w.Send(request.Withdrawal{Treasury: n, ID: "a", Script: treasurytest.Payee, Amount: 2e6})
+	}
+	for end := w.Time().Add(3 * time.Second); w.Time().Before(end); {
+		w.Step()
+	}
+	var s survey
+	pass := func() uint32 {
+		s.of = plantest.Runner(t, w)
+		s.read(w.Time(), []uint32{5, 4, 3, 2, 1, 0}, examiner{330, time.Second})
+		return s.firstHeld
+	}
+	require.EqualValues(t, 2, pass())
+	w.Send(request.Withdrawal{Treasury: 2, ID: "a", Cancel: true})
+	w.Step()
+	require.EqualValues(t, 4, pass())
 }

@@ -42,6 +42,9 @@ type survey struct {
 	changed  bool // since lacks was made from them
 	lacks    []Lack
 
+	holding   map[uint32]bool // the treasuries that have held requests
+	firstHeld uint32          // the lowest of those at the end of the last pass, or the only one
+
 	frozen oldestFrozen
 }
 
@@ -95,10 +98,10 @@ func (s *survey) stepInPass(now time.Time, e examiner) time.Time {
 
 // read has some treasuries examined. The last step of a pass counts the findings.
 func (s *survey) read(now time.Time, numbers []uint32, e examiner) {
-	found, last := make([]finding, len(numbers)), len(s.unread) == 0
+	found, holds, last := make([]finding, len(numbers)), make([]bool, len(numbers)), len(s.unread) == 0
 	job := func(v *plan.View) error {
 		for i, n := range numbers {
-			found[i] = e.examine(now, v, n)
+			found[i], holds[i] = e.examine(now, v, n), holdsRequests(v, n)
 		}
 		return nil
 	}
@@ -108,9 +111,11 @@ func (s *survey) read(now time.Time, numbers []uint32, e examiner) {
 		}
 		for i, n := range numbers {
 			s.note(n, found[i])
+			s.noteHolding(n, holds[i])
 		}
 		if last {
 			s.count(now)
+			s.findFirstHeld()
 		}
 	})
 }
