@@ -653,6 +653,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A group that was founded anew still misses the earlier charter's deposits](deposits-to-an-earlier-charter.md)
 - [A reload waited for a dead KMS](a-reload-waited-for-a-kms.md)
 - [Small things, and mismatches with other programs](small-things-and-mismatches.md)
+- [A fleet closed a wallet that one of its own groups swept to](a-neighbour-swept-into-a-closed-wallet.md)
 
 ## Speed
 

@@ -122,6 +122,8 @@ type clientFlags struct {
 	timeout  time.Duration
 	receipts bool
 	rollCall int
+
+	neighbours map[string]sweeps // by address: see [vote.readNeighbour]
 }
 
 // session is a connection to one treasury, under one key.

@@ -79,7 +79,8 @@ func fleetWalletClose(dir *string) *cobra.Command {
 		Use:   "close WALLET --dir DIR --operator NAME",
 		Short: "Vote to close an old wallet for good, in each of your groups that has an old wallet",
 		Long: `Do what 'quorate wallet close' does, in each of your groups that has an old wallet. Each group may write off the whole sum.
-It takes one group at a time, and one that fails holds up no other. It may be run again.`,
+It takes one group at a time, and one that fails holds up no other. But all your groups must answer, since any may sweep to another.
+It may be run again.`,
 		Args:        cobra.ExactArgs(1),
 		Annotations: map[string]string{wholeGroup: ""},
 	}

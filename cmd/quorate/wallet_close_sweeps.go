@@ -49,7 +49,7 @@ func readSweeps(ctx context.Context, s session) (sweeps, error) {
 	return all, err
 }
 
-// checkNoSweepBelow fails if a retired treasury, or a predecessor, sweeps to an address in the wallets below a number.
+// checkNoSweepBelow fails if a retired treasury, or another group, sweeps to an address in the wallets below a number.
 func (v *vote) checkNoSweepBelow(ctx context.Context, below int) error {
 	own, err := readSweeps(ctx, v.session)
 	if err != nil {
@@ -58,7 +58,10 @@ func (v *vote) checkNoSweepBelow(ctx context.Context, below int) error {
 	if err := v.checkNoneBelow(ctx, own, own.watched, below, "the retired treasury", "retire it to a present address first"); err != nil {
 		return err
 	}
-	return v.checkForebears(ctx, below, own.watched)
+	if err := v.checkForebears(ctx, below, own.watched); err != nil {
+		return err
+	}
+	return v.checkNeighbours(ctx, below, own.watched)
 }
 
 // checkNoneBelow is that for one group's sweeps. watched is the addresses of the voter's own.
