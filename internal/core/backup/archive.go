@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
 )
 
@@ -61,7 +60,7 @@ func (s *saver) archive(segment checkpoint.Segment) error {
 	}
 	defer s.step(2 * (objectWork + int(segment.Size)))
 	data, err := s.readAnywhere(segment)
-	if errors.Is(err, errOwnSegment) || store.IsBadValue(err) {
+	if isOwnDamage(err) {
 		return nil
 	} else if err != nil {
 		return err

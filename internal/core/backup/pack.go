@@ -87,14 +87,17 @@ func (s *saver) isSound(p *pack) bool {
 }
 
 // writePack writes as many of the first items as fill a pack, and returns how many those are.
-func (s *saver) writePack(items []item) (int, error) {
+func (s *saver) writePack(items []item) (taken int, _ error) {
 	p, contents := new(pack), [][]byte{{format}}
 	for _, it := range items {
 		if len(p.parts) > 0 && 1+p.size+it.size > s.packBytes {
 			break
 		}
+		taken++
 		data, err := it.read()
-		if err != nil {
+		if s.passOver(err) {
+			continue
+		} else if err != nil {
 			return 0, err
 		}
 		content := data[1:]
@@ -102,14 +105,17 @@ func (s *saver) writePack(items []item) (int, error) {
 		p.size, contents = p.size+len(content), append(contents, content)
 		s.step(partWork + len(content))
 	}
+	if len(p.parts) == 0 {
+		return taken, nil
+	}
 	object := slices.Concat(contents...)
 	p.hash = sha256.Sum256(object[1:])
 	s.catalog, *s.known = append(s.catalog, p), append(*s.known, p)
 	defer s.step(objectWork)
 	if len(p.parts) == 1 {
-		return 1, s.put(p.name(), object, s.packBytes)
+		return taken, s.put(p.name(), object, s.packBytes)
 	}
-	return len(p.parts), s.put(p.name(), object, len(object)/2)
+	return taken, s.put(p.name(), object, len(object)/2)
 }
 
 // saveCatalog returns the catalog's hash. That has a line for each part, so a store that refuses it gets no more packs.

@@ -215,3 +215,38 @@ func TestASegmentThatIsTooLargeAloneLeavesOthersPacked(t *testing.T) {
 	count, _ := s.segmentObjects()
 	require.Less(t, count, 10)
 }
+
+// The signer mends the pages that the store has listed as bad.
+func TestOneSaveFindsEveryDamagedPageAndWritesTheRest(t *testing.T) {
+	for _, unpacked := range []bool{false, true} {
+		s := newSigner(t, chartertest.New(5, 7), 0)
+		s.unpacked = unpacked
+		s.change(0, all)
+		s.must(s.bare.State.Sync())
+		for segment := 0; segment < manySegments; segment += 20 {
+			require.True(t, s.bare.Rot(pageKey(segment)))
+		}
+		s.play(1)
+		require.True(t, store.IsBadValue(s.stream.Problem()))
+		require.False(t, s.stream.Whole())
+		require.Len(t, s.bare.State.TakeBadKeys(), manySegments/20)
+
+		s.bare.Heal()
+		s.wait(longestRest)
+		require.NoError(t, s.stream.Problem())
+		require.Less(t, s.stream.run.checkpoint.written, manySegments*pageSize/10)
+		s.save()
+	}
+}
+
+func TestADamagedDiskLeavesTheLastSaveInForce(t *testing.T) {
+	s := withManySegments(t, false)
+	last := s.stream.run.checkpoint
+	s.change(1, all)
+	s.must(s.bare.State.Sync())
+	require.True(t, s.bare.Rot(pageKey(7)))
+	s.wait(saveEvery)
+	require.True(t, store.IsBadValue(s.stream.Problem()))
+	require.Same(t, last, s.stream.run.checkpoint)
+	s.checkRestores()
+}

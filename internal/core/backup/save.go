@@ -47,6 +47,7 @@ type saver struct {
 	needed  map[string]bool // has every object that the store holds
 	sampled map[string]bool // those to read back
 	written int
+	damage  error // see [saver.passOver]
 
 	items   []item
 	earlier map[[32]byte]packed // the parts of known, at the start
@@ -103,7 +104,7 @@ func (s *saver) saveAll(last [32]byte) (hash [32]byte, err error) {
 	} else {
 		err = s.saveEach(s.items)
 	}
-	if err == nil && len(s.catalog) > 0 {
+	if err = cmp.Or(err, s.damage); err == nil && len(s.catalog) > 0 {
 		r.catalog, err = s.saveCatalog()
 	}
 	if err != nil {
@@ -154,7 +155,7 @@ func asObject(content []byte) func() ([]byte, error) {
 // saveEach gives each item an object of its own.
 func (s *saver) saveEach(items []item) error {
 	for _, it := range items {
-		if err := s.saveObject(it.name(), it.read, s.packBytes); err != nil {
+		if err := s.saveObject(it.name(), it.read, s.packBytes); err != nil && !s.passOver(err) {
 			return err
 		}
 	}
@@ -200,6 +201,19 @@ func (s *saver) put(name string, data []byte, ifRefused int) error {
 }
 
 var errOwnSegment = errors.New("the signer's own segment is damaged")
+
+func isOwnDamage(err error) bool { return errors.Is(err, errOwnSegment) || store.IsBadValue(err) }
+
+// passOver reports whether err is damage to the disk. The save then goes on, and fails before it writes its root. So one
+// try shows the signer all pages to mend, and the next writes only those.
+func (s *saver) passOver(err error) bool {
+	if !isOwnDamage(err) {
+		return false
+	}
+	s.damage = cmp.Or(s.damage, err)
+	s.step(partWork)
+	return true
+}
 
 // readAnywhere returns a segment as an object. If it is damaged on the disk, an earlier save may have written it, and
 // the sweep may be about to delete that copy.
