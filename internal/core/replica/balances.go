@@ -18,10 +18,11 @@ const (
 	// were read last, or within their key's equal share of as many.
 	leastWatch, watchFor = time.Second, 5 * time.Second
 	lastingWatches       = 64
-	// maxWatched bounds the work of an epoch, whoever reads. The key that has the most gives way.
-	maxWatched = 1024
-	keptEpochs = 512 // half a second of the shortest rounds
-	// keptChanges bounds the memory. The watches share it equally.
+	// Past maxWatched, the key that has the most gives way, but none gives up its sureWatches. So the work of an epoch is
+	// bounded for any one key, and grows only with the number of listed keys that have just read.
+	maxWatched, sureWatches = 1024, 16
+	keptEpochs              = 512 // half a second of the shortest rounds
+	// keptChanges bounds the memory. The watches share it equally, as if there were at most maxWatched.
 	keptChanges = lastingWatches * keptEpochs
 )
 
@@ -31,10 +32,12 @@ const (
 // they must agree. To keep every treasury's for every epoch would cost each request as much as its record does.
 // Those of treasury 0 are in the chain of outcomes.
 type balances struct {
-	plan    *plan.Runner
-	watched []*watched // by ascending readAt
-	places  map[access.Key]int
-	moments []moment // of the latest epochs with a watch, ascending
+	plan     *plan.Runner
+	watched  []*watched // by ascending readAt
+	byNumber map[uint32]*watched
+	places   map[access.Key]int
+	unsure   map[access.Key]int // the places of the keys that have over sureWatches
+	moments  []moment           // of the latest epochs with a watch, ascending
 }
 
 type watched struct {
@@ -65,46 +68,56 @@ func (bs *balances) watch(now time.Time, key access.Key, n uint32) {
 }
 
 func (bs *balances) begin(now time.Time, v *plan.View, key access.Key, n uint32) {
-	w := &watched{treasury: n, key: key}
-	if i := bs.find(n); i >= 0 {
-		if w = bs.remove(i); bs.places[key] < bs.places[w.key] {
-			w.key = key
-		}
-	} else if !bs.extend(v, w) { // the reader gets the error itself
+	w := bs.byNumber[n]
+	if w != nil {
+		bs.remove(slices.Index(bs.watched, w))
+	} else if w = (&watched{treasury: n, key: key}); !bs.extend(v, w) { // the reader gets the error itself
 		return
 	}
+	if bs.places[key] < bs.places[w.key] {
+		w.key = key
+	}
 	w.readAt, bs.watched = now, append(bs.watched, w)
-	if bs.count(w.key, +1); len(bs.watched) > maxWatched {
-		most := slices.Max(slices.Collect(maps.Values(bs.places)))
-		bs.remove(slices.IndexFunc(bs.watched, func(w *watched) bool { return bs.places[w.key] == most }))
+	bs.enter(w)
+	if len(bs.watched) > maxWatched && len(bs.unsure) > 0 {
+		most := slices.Max(slices.Collect(maps.Values(bs.unsure)))
+		bs.remove(slices.IndexFunc(bs.watched, func(w *watched) bool { return bs.unsure[w.key] == most }))
 	}
 }
 
-func (bs *balances) count(key access.Key, sign int) {
+func (bs *balances) enter(w *watched) {
 	if bs.places == nil {
-		bs.places = map[access.Key]int{}
+		bs.byNumber, bs.places, bs.unsure = map[uint32]*watched{}, map[access.Key]int{}, map[access.Key]int{}
 	}
-	if bs.places[key] += sign; bs.places[key] == 0 {
+	bs.byNumber[w.treasury] = w
+	bs.setPlaces(w.key, bs.places[w.key]+1)
+}
+
+func (bs *balances) leave(w *watched) {
+	delete(bs.byNumber, w.treasury)
+	bs.setPlaces(w.key, bs.places[w.key]-1)
+}
+
+func (bs *balances) setPlaces(key access.Key, n int) {
+	bs.places[key], bs.unsure[key] = n, n
+	if n <= sureWatches {
+		delete(bs.unsure, key)
+	}
+	if n == 0 {
 		delete(bs.places, key)
 	}
 }
 
-func (bs *balances) remove(i int) *watched {
-	w := bs.watched[i]
+func (bs *balances) remove(i int) {
+	bs.leave(bs.watched[i])
 	bs.watched = slices.Delete(bs.watched, i, i+1)
-	bs.count(w.key, -1)
-	return w
-}
-
-func (bs *balances) find(n uint32) int {
-	return slices.IndexFunc(bs.watched, func(w *watched) bool { return w.treasury == n })
 }
 
 // at returns a watched treasury's figures after an epoch.
 func (bs *balances) at(n uint32, epoch uint64) (treasury.Summary, error) {
-	i, m := bs.find(n), slices.IndexFunc(bs.moments, func(m moment) bool { return m.epoch == epoch })
-	if i >= 0 && m >= 0 {
-		changes := bs.watched[i].changes
+	w, m := bs.byNumber[n], slices.IndexFunc(bs.moments, func(m moment) bool { return m.epoch == epoch })
+	if w != nil && m >= 0 {
+		changes := w.changes
 		if next := sort.Search(len(changes), func(c int) bool { return changes[c].Epoch > epoch }); next > 0 {
 			return bs.moments[m].of(changes[next-1]), nil
 		}
@@ -134,7 +147,7 @@ func (bs *balances) extendAll(now time.Time, v *plan.View) {
 		if goesOn && bs.extend(v, w) {
 			return false
 		}
-		bs.count(w.key, -1)
+		bs.leave(w)
 		return true
 	})
 }
@@ -151,7 +164,7 @@ func (bs *balances) extend(v *plan.View, w *watched) bool {
 		bs.moments = append(bs.moments[max(n+1-keptEpochs, 0):], now)
 	}
 	if n := len(w.changes); n == 0 || now.of(w.changes[n-1]) != s {
-		kept := keptChanges / max(len(bs.watched), lastingWatches)
+		kept := keptChanges / min(max(len(bs.watched), lastingWatches), maxWatched)
 		w.changes = append(w.changes[max(n+1-kept, 0):], s)
 	}
 	return true

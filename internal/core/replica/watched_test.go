@@ -10,7 +10,6 @@ import (
 	"quorate/internal/core/plan/plantest"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
-	"quorate/internal/lab/knownbug"
 )
 
 func manyBalances(t testing.TB, treasuries int) (*treasurytest.World, *balances) {
@@ -39,7 +38,7 @@ func crowdBalances(t *testing.T, treasuries, keys uint32) {
 	if bs.note(start.Add(2 * leastWatch)); len(bs.watched) > 2*lastingWatches {
 		t.Errorf("%d watches go on", len(bs.watched))
 	}
-	if bs.note(start.Add(2 * watchFor)); len(bs.watched)+len(bs.places) > 0 {
+	if bs.note(start.Add(2 * watchFor)); len(bs.watched)+len(bs.byNumber)+len(bs.places)+len(bs.unsure) > 0 {
 		t.Errorf("%d watches of %d keys never end", len(bs.watched), len(bs.places))
 	}
 }
@@ -56,8 +55,28 @@ func TestReadsByManyKeysLeaveAnothersFigures(t *testing.T) {
 }
 
 func TestReadsByThousandsOfKeysLeaveAnothersFigures(t *testing.T) {
-	knownbug.Expect(t, "its figures are gone")
 	crowdBalances(t, 2*maxWatched, 2*maxWatched)
+}
+
+func TestBesideThousandsOfKeysANewcomerGetsItsFiguresAndAFloodGetsNoMore(t *testing.T) {
+	const keys = 2 * maxWatched
+	w, bs := manyBalances(t, 2*keys)
+	for n := range uint32(keys) {
+		bs.watch(start, readerKey(n), 1+n)
+	}
+	for n := range uint32(keys) {
+		bs.watch(start, access.Key{}, 1+keys+n)
+	}
+	if len(bs.watched) != keys+sureWatches {
+		t.Errorf("%d treasuries are watched", len(bs.watched))
+	}
+	epoch := w.Summary().Epoch
+	w.Step()
+	bs.note(start.Add(leastWatch))
+	for n := range uint32(sureWatches) {
+		_, err := bs.at(2*keys-n, epoch)
+		must(t, err)
+	}
 }
 
 func TestKeptFiguresAreThoseOfTheirEpoch(t *testing.T) {
