@@ -62,12 +62,26 @@ func (ps *eventPages) read(now time.Time, stream *EventStream, after, until uint
 	if p.err != nil {
 		return nil, after, p.err
 	}
-	for i, n := range p.treasuries {
-		if e := &p.events[i]; s.Reaches(n) && s.ShowsEvent(ps.keys, e) {
-			events = append(events, *e)
+	return p.shownTo(s, ps.keys), p.next, nil
+}
+
+// shownTo returns a scope's part of the events, which nobody may change. If that is all of them, it makes no copy.
+func (p *eventPage) shownTo(s access.Scope, keys *access.Keys) (events []treasury.Event) {
+	shows := func(i int) bool { return s.Reaches(p.treasuries[i]) && s.ShowsEvent(keys, &p.events[i]) }
+	leading := 0
+	for leading < len(p.events) && shows(leading) {
+		leading++
+	}
+	if leading == len(p.events) {
+		return slices.Clip(p.events)
+	}
+	events = append(events, p.events[:leading]...)
+	for i := leading + 1; i < len(p.events); i++ {
+		if shows(i) {
+			events = append(events, p.events[i])
 		}
 	}
-	return events, p.next, nil
+	return events
 }
 
 // page returns one that is kept, or else has a new one read.

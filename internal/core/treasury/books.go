@@ -129,9 +129,9 @@ func (g *group) itemize(d *request.Record, r record) {
 	}
 	if f := g.flights.get(r.template()); f != nil {
 		d.Fee, d.Itemized = feeShare(feeOf(f), len(f.payees), r.vout()), d.Itemized && d.Status != request.Confirmed
-	} else if s, known := g.settlement(r.template()); known {
-		if d.Fee = feeShare(s.fee, len(s.requests), r.vout()); d.Status == request.Confirmed {
-			d.ConfirmedAt = s.time
+	} else if share, at, known := g.settledShare(r.template(), r.vout()); known {
+		if d.Fee = share; d.Status == request.Confirmed {
+			d.ConfirmedAt = at
 		}
 	}
 }

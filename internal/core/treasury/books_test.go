@@ -295,3 +295,24 @@ func TestSiftingGivesJustOneTreasurysEvents(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEventCostsNoMoreForTheOthersInItsTransaction(t *testing.T) {
+	const requests = 500
+	allocations := func(shareUpTo int) float64 {
+		w := treasurytest.New(memstore.New().State, treasurytest.Coins(50, 100_000_000), func(c *charter.Charter) { c.Policy.ShareUpTo = shareUpTo })
+		for i := range requests {
+			w.Withdraw(fmt.Sprint(i), 5000)
+		}
+		if !w.Settle(1000) {
+			t.Fatal("it doesn't settle")
+		}
+		return testing.AllocsPerRun(3, func() {
+			if events, _, err := w.Events(0, w.Cursor(), treasury.Filter{Statuses: 1 << request.Confirmed}, requests); len(events) != requests {
+				t.Fatalf("%d events: %v", len(events), err)
+			}
+		})
+	}
+	if few, many := allocations(10), allocations(requests); many > few+requests {
+		t.Errorf("%v allocations in small transactions, and %v in large ones", few, many)
+	}
+}

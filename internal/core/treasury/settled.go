@@ -144,6 +144,17 @@ func (g *group) settlement(n uint64) (_ settlement, known bool) {
 	return settlement{}, false
 }
 
+// settledShare is [group.settlement] for one request's fee and time. It makes no list of the template's other requests,
+// since a page of events would make that for each of them.
+func (g *group) settledShare(n uint64, vout uint32) (_ bitcoin.Amount, _ request.Time, known bool) {
+	if p := g.flights.page(n); p != nil {
+		f := &p.flights[n%flightsInPage]
+		return feeShare(feeOf(f), len(f.payees), vout), p.confirmedAt[n%flightsInPage], true
+	}
+	s, known := g.settlement(n)
+	return feeShare(s.fee, len(s.requests), vout), s.time, known
+}
+
 // logged is [group.settlement] for a template that has an event.
 func (g *group) logged(n uint64) settlement {
 	s, known := g.settlement(n)
