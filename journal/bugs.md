@@ -49,6 +49,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A signer showed a forged balance while it searched](a-forged-balance-was-shown.md)
 - [A rehearsal halted the live group](rehearse-with-new-keys.md)
 - [A proxy refused every pack](packs-behind-a-proxy.md)
+- [A first backup from a damaged disk had one page mended a second](one-damaged-page-a-try.md)
 
 ## Books, control and the gateway
 
@@ -265,6 +266,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A stream of everyone's events narrowed in silence](everyones-events-narrowed.md)
 - [A stream that was stuck looked idle](idle-or-behind.md)
 - [Two reads that left rows out](reads-that-left-rows-out.md)
+- [Over 1,024 readers of balances crowded each other out](thousands-of-readers.md)
 
 ## The API, fairness and overload
 
@@ -289,6 +291,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A flood could turn away every vote to pause](a-vote-from-a-signers-host.md)
 - [Over 64 readers of balances crowded each other out](balances-of-many-keys.md)
 - [Anyone could call `GET barred`, as fast as the group answered](barred-took-no-charter.md)
+- [One key's streams took 830 MiB again](garbage-of-streams.md)
 
 ## The Go client
 
@@ -405,6 +408,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A signer ran on with a failed sync](dropped-syncs.md)
 - [A copy from the last second before a crash passed for the original](notched-seals.md)
 - [A copy was put back around its tripwire](a-skipped-tripwire.md)
+- [An era's end took over 200 syncs in a row](an-eras-end-on-a-slow-disk.md)
 
 ## Damaged disks
 

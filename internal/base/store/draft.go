@@ -13,6 +13,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/base/invariant"
 )
 
 // A draft is a disk beside the folder's own, which it replaces at a switch. Until then the folder's disk is only
@@ -36,18 +38,37 @@ func Create(dir string, o Options, owner Owner, fill func(draft Disk) error) err
 	return replaceDisk(dir, o, func(draft string, o Options) error {
 		o.Owner = owner
 		return createDisk(draft, o)
-	}, fill, moveOut)
+	}, fill)
 }
 
 // Convert changes the disk of a closed folder, all or nothing. It lends change a draft with the same contents.
 func Convert(dir string, o Options, logs Logs, change func(draft Disk) error) error {
-	return replaceDisk(dir, o, cloneOf(dir, logs), change, moveOut)
+	return replaceDisk(dir, o, cloneOf(dir, logs), change)
 }
 
-// Renew is [Convert] with empty logs, but keeps nothing of the disk that it replaces. A draft takes over all that was
-// kept before, so a folder that is converted again and again would otherwise double each time.
-func Renew(dir string, o Options, change func(draft Disk) error) error {
-	return replaceDisk(dir, o, cloneOf(dir, EmptyLogs), change, giveUp)
+// Renew closes the folder, and is then like [Convert] with empty logs. But it keeps nothing of the disk that it replaces. A
+// draft takes over all that was kept before, so a folder that is converted again and again would otherwise double each time.
+//
+// A group may be waiting for it, so it makes few syncs one after another. It takes the options that the folder was opened with.
+func (f *Folder) Renew(o Options, change func(draft Disk) error) error {
+	invariant.Assert(!f.Draft() && len(f.parts) > 0, "only a folder's own disk is renewed, while that is open")
+	defer o.fillIn()()
+	defer release(f)
+	if err := f.closeDisk(); err != nil {
+		return err
+	}
+	files := &postponed{FS: o.FS}
+	defer release(files)
+	o.FS = files
+	draft := &Folder{files: files, dir: f.dir}
+	err := draft.fillDraft(o, cloneOf(f.dir, EmptyLogs), change)
+	if err == nil {
+		err = files.syncAll(draft.disk)
+	}
+	if err = errors.Join(err, files.Close()); err != nil {
+		return errors.Join(err, f.discardDraft())
+	}
+	return errors.Join(f.takeDraft(giveUp), f.Close())
 }
 
 func cloneOf(dir string, logs Logs) func(draft string, o Options) error {
@@ -60,7 +81,7 @@ func cloneOf(dir string, logs Logs) func(draft string, o Options) error {
 	}
 }
 
-func replaceDisk(dir string, o Options, begin func(draft string, o Options) error, change func(Disk) error, retire func(vfs.FS, string) error) error {
+func replaceDisk(dir string, o Options, begin func(draft string, o Options) error, change func(Disk) error) error {
 	defer o.fillIn()()
 	f, err := claim(dir, &o)
 	if err != nil {
@@ -73,36 +94,44 @@ func replaceDisk(dir string, o Options, begin func(draft string, o Options) erro
 			return fmt.Errorf("open %s: %w", dir, err)
 		}
 	}
-	f.disk, o.Accept, o.Owner = filepath.Join(dir, draftDir), change, Owner{}
+	if err := f.fillDraft(o, begin, change); err != nil {
+		return errors.Join(err, f.discardDraft())
+	}
+	return errors.Join(f.takeDraft(moveOut), f.Close())
+}
+
+// fillDraft makes a new draft, lends it to change, and closes it.
+func (f *Folder) fillDraft(o Options, begin func(draft string, o Options) error, change func(Disk) error) (err error) {
+	f.disk, o.Accept, o.Owner = filepath.Join(f.dir, draftDir), change, Owner{}
 	if err = f.discardDraft(); err == nil {
 		err = begin(f.disk, o)
 	}
 	if err == nil {
 		err = f.openDisk(o)
 	}
-	if err != nil {
-		_ = f.closeDisk() // it would only repeat the failure
-		return errors.Join(err, f.discardDraft())
-	}
-	return errors.Join(f.switchDisk(retire), f.Close())
+	return cmp.Or(err, f.closeDisk()) // after a failure, closing only repeats it
 }
 
 // Draft reports whether the folder's own disk is still an earlier release's: see [Options.Tentative].
 func (f *Folder) Draft() bool { return filepath.Base(f.disk) == draftDir }
 
 // Switch closes the folder, and makes its draft its disk. After a crash the folder has one or the other, whole.
-func (f *Folder) Switch() error { return errors.Join(f.switchDisk(moveOut), f.Close()) }
+func (f *Folder) Switch() error { return errors.Join(f.switchDisk(), f.Close()) }
 
-func (f *Folder) switchDisk(retire func(vfs.FS, string) error) error {
+func (f *Folder) switchDisk() error {
 	if !f.Draft() || len(f.parts) == 0 {
 		panic("store: Switch without an open draft")
 	}
 	if err := f.closeDisk(); err != nil {
 		return err
 	}
-	draft := f.disk
+	return f.takeDraft(moveOut)
+}
+
+// takeDraft puts a draft that is closed and durable in the place of the folder's disk.
+func (f *Folder) takeDraft(retire func(vfs.FS, string) error) error {
 	f.disk = DiskDir(f.dir)
-	if err := swap(f.files, draft, f.disk, retire); err != nil {
+	if err := swap(f.files, filepath.Join(f.dir, draftDir), f.disk, retire); err != nil {
 		return err
 	}
 	// The seal is set at once, since the disk may be copied before it is next opened.

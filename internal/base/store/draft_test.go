@@ -9,8 +9,11 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // filesUnder returns the contents of all files under a folder, by path.
@@ -131,6 +134,44 @@ func TestAConversionIsAllOrNothing(t *testing.T) {
 	}
 }
 
+func beginEra(d Disk) error {
+	return errors.Join(step(d.State, earlierSteps), d.Facts.Put(Changes{Era: {1}}))
+}
+
+// The draft must have what the folder had yet to sync. On a slow disk, the time goes by the syncs that follow one another.
+func TestARenewalKeepsTheLastWritesAndMakesFewSyncsInARow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, slow := vfs.NewCrashableMem(), false
+		o := small(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if slow && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})))
+		f, err := Open("/var/lib/data", o)
+		check(t, err)
+		for n := range earlierSteps {
+			check(t, step(f.State, n))
+		}
+		var unsynced Batch
+		unsynced.Set([]byte("last"), []byte("write"))
+		check(t, errors.Join(f.State.Write(&unsynced), f.Blocks.Append(1, []byte("block"))))
+		slow = true
+		began := time.Now()
+		check(t, f.Renew(o, beginEra))
+		if syncs := time.Since(began) / time.Second; syncs > 30 {
+			t.Errorf("%d syncs follow one another", syncs)
+		}
+		f, err = Open("/var/lib/data", small(t, disk.CrashClone(vfs.CrashCloneCfg{})))
+		check(t, err)
+		blocks, err := keysIn(f.Blocks)
+		if keys := len(contents(t, f.State)); keys != (earlierSteps+1)*keysPerStep+1 || len(blocks) > 0 {
+			t.Errorf("it has %d keys, and the blocks %d", keys, blocks)
+		}
+		check(t, errors.Join(err, f.Close()))
+	})
+}
+
 // The process dies at each write of a renewal in turn, with and without a power loss.
 func TestARenewalIsAllOrNothingAndKeepsNoDisk(t *testing.T) {
 	t.Parallel()
@@ -141,9 +182,11 @@ func TestARenewalIsAllOrNothingAndKeepsNoDisk(t *testing.T) {
 	kept := filesUnder(t, sound, "/data/current/replaced")
 	for writes, done := 0, false; !done; writes++ {
 		disk := sound.CrashClone(vfs.CrashCloneCfg{})
-		err := Renew("/data", small(t, dieAfter(disk, writes)), func(d Disk) error {
-			return errors.Join(step(d.State, earlierSteps), d.Facts.Put(Changes{Era: {1}}))
-		})
+		o := small(t, dieAfter(disk, writes))
+		f, err := Open("/data", o)
+		if err == nil {
+			err = f.Renew(o, beginEra)
+		}
 		if done = err == nil; !done && !errors.Is(err, syscall.EIO) {
 			t.Fatalf("after %d writes: %v", writes, err)
 		}

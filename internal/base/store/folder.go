@@ -180,7 +180,7 @@ func (f *Folder) openOwn(o Options) error {
 	case err != nil || !f.Draft() || o.Tentative:
 		return err
 	}
-	if err := f.switchDisk(moveOut); err != nil {
+	if err := f.switchDisk(); err != nil {
 		return err
 	}
 	o.Accept = nil

@@ -128,10 +128,10 @@ func moveOut(files vfs.FS, dir string) error {
 
 // giveUp is like [moveOut] for a disk of this format that is not to be kept. It leaves that for [refill].
 func giveUp(files vfs.FS, dir string) error {
-	if err := makeDir(files, dir+freshSuffix); err != nil {
+	if err := files.MkdirAll(dir+freshSuffix, 0o700); err != nil { // only its next name has to last
 		return err
 	}
-	if err := cmp.Or(writeFile(files, filepath.Join(dir+freshSuffix, discardFile), nil), syncDir(files, dir+freshSuffix)); err != nil {
+	if err := writeFile(files, filepath.Join(dir+freshSuffix, discardFile), nil); err != nil {
 		return err
 	}
 	return files.Rename(dir+freshSuffix, dir+oldSuffix)

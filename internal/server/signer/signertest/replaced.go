@@ -15,7 +15,8 @@ import (
 func StartReplaced(t *testing.T, seat int, name string) *Group {
 	founders := Founders()
 	return start(t, func(g *Group, member int) {
-		must(0, store.Renew(g.Dirs[member], g.storeOptions(member), func(disk store.Disk) error {
+		options := g.storeOptions(member)
+		must(0, must(store.Open(g.Dirs[member], options)).Renew(options, func(disk store.Disk) error {
 			g.Group = replaced(founders, must(checkpoint.Open(disk.State)).Summary(), seat, name)
 			return group.Join(disk, g.Committee)
 		}))
