@@ -6,6 +6,6 @@
 
 **Fix.** A save passes over a damaged segment, writes all the others, and then fails before its root. So one try lists up to 1,024 bad pages, which are mended together, and the next writes only those. The last save stays in force meanwhile.
 
-**What remains.** A damaged entry of the manifest still ends a try.
+**What remains.** A damaged entry of the manifest still ends a try. And a page that is wrong, though it can be read, fails each save until the scrub finds it.
 
 **Tests.** `TestOneSaveFindsEveryDamagedPageAndWritesTheRest` and `TestADamagedDiskLeavesTheLastSaveInForce`.
