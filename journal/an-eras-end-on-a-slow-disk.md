@@ -27,4 +27,4 @@ With no era's end, the longest wait was 1.5 to 1.7 s. The rest of the total is r
 
 **What remains.** Such a signer still stops a bare quorum for 11 s.
 
-**Tests.** `TestARenewalKeepsTheLastWritesAndMakesFewSyncsInARow`, which counts 108 syncs in a row if the draft's don't wait, and allows 30. `TestARenewalIsAllOrNothingAndKeepsNoDisk` fails if either the files' or the folders' last syncs are left out.
+**Tests.** `TestARenewalKeepsTheLastWritesAndMakesFewSyncsInARow`, which counts 104 syncs in a row if the draft's don't wait, and allows 30. `TestARenewalIsAllOrNothingAndKeepsNoDisk` fails if either the files' or the folders' last syncs are left out.

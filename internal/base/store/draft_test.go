@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -141,9 +143,10 @@ func beginEra(d Disk) error {
 // The draft must have what the folder had yet to sync. On a slow disk, the time goes by the syncs that follow one another.
 func TestARenewalKeepsTheLastWritesAndMakesFewSyncsInARow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk, slow := vfs.NewCrashableMem(), false
+		disk, slow := vfs.NewCrashableMem(), new(atomic.Bool)
 		o := small(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if slow && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			locked := strings.Contains(op.Path, "/current/state/") // a wait for the index's locks would stop the test's clock
+			if slow.Load() && !locked && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
 				time.Sleep(time.Second)
 			}
 			return nil
@@ -156,7 +159,8 @@ func TestARenewalKeepsTheLastWritesAndMakesFewSyncsInARow(t *testing.T) {
 		var unsynced Batch
 		unsynced.Set([]byte("last"), []byte("write"))
 		check(t, errors.Join(f.State.Write(&unsynced), f.Blocks.Append(1, []byte("block"))))
-		slow = true
+		synctest.Wait()
+		slow.Store(true)
 		began := time.Now()
 		check(t, f.Renew(o, beginEra))
 		if syncs := time.Since(began) / time.Second; syncs > 30 {
