@@ -9,7 +9,7 @@ import (
 
 // An approval can't be withdrawn, so a pause must void every one in its reach, delivered or not. No epoch could visit
 // all treasuries for that. So from plan 6 on, the version that a treasury's approvals name also counts the group's
-// pauses since its creation, and one addition voids them all. The end of an era counts as such a pause.
+// pauses since its creation, and one addition voids them all. A change of members or wallets counts as such a pause.
 //
 // While treasury 0 is the only one, its pause stands for the group's. It reaches the group's own approvals, and the
 // treasuries that are created during it.

@@ -84,10 +84,10 @@ func (g *agreement) heardSet() (set uint32) {
 	return set
 }
 
-// voidForNextEra drops the words that don't outlast an era, once its last epoch has taken in its blocks. p may be nil.
+// voidForNextEra drops the words that don't outlast a replacement, once the era's last epoch has taken in its blocks.
 func (t *Treasury) voidForNextEra(p *charter.Replacement) {
-	seated := p != nil && p.Newcomer != nil
-	if seated || t.group().has(erasVoidVotes) {
+	seated := p.Newcomer != nil
+	if seated || t.group().has(walletsVoidVotes) {
 		t.voidTreasuriesApprovals(t.Closing().Amended - 1)
 	}
 	if seated {

@@ -216,25 +216,21 @@ func TestHistoryNamesVotersByTheirCommittee(t *testing.T) {
 	require.Equal(t, []string{"pause in the time of signer6", "amend in the time of signer6", "resume in the time of hal", "amend in the time of hal"}, told)
 }
 
-func TestTheEndOfEveryEraVoidsTheVotesThatWait(t *testing.T) {
-	for name, end := range map[string]func(*treasurytest.World){
-		"a new wallet": func(w *treasurytest.World) { beginWallet(t, w, func() {}, 0) },
-		"the same keys": func(w *treasurytest.World) {
-			carryOut(w, amend)
-			require.True(t, endsWith(w, allSeven...))
-		},
-	} {
-		for plan, voided := range map[int]bool{7: false, 8: true} {
-			w := groupUnder(plan, 1)
-			change := proposal(w, 1)
-			early := approve(w, change, 1e6, 0, 1, 2, 3)
-			end(w)
-			require.Equal(t, voided, w.Rules().Pending == nil, "%s, plan %d", name, plan)
-			for _, replayed := range early {
-				w.Approve(replayed)
-			}
-			approve(w, change, 1e6, 4)
-			require.Equal(t, voided, w.Policy().MaxAmount != change.Policy.MaxAmount, "%s, plan %d", name, plan)
+func TestANewWalletVoidsTheVotesThatWait(t *testing.T) {
+	for plan, voided := range map[int]bool{7: false, 8: true} {
+		w := groupUnder(plan, 1)
+		change := proposal(w, 1)
+		early := approve(w, change, 1e6, 0, 1, 2, 3)
+		carryOut(w, amend)
+		require.True(t, endsWith(w, allSeven...))
+		require.Len(t, w.Rules().Pending, 1, "an era that keeps every key changes nothing")
+
+		beginWallet(t, w, func() {}, 0)
+		require.Equal(t, voided, w.Rules().Pending == nil, "plan %d", plan)
+		for _, replayed := range early {
+			w.Approve(replayed)
 		}
+		approve(w, change, 1e6, 4)
+		require.Equal(t, voided, w.Policy().MaxAmount != change.Policy.MaxAmount, "plan %d", plan)
 	}
 }
