@@ -104,7 +104,7 @@ func (g *group) end() {
 // busy is the group's part of [Treasury.Busy].
 func (g *group) busy() bool {
 	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed ||
-		len(g.ringing()) > 0 || g.anyOverdue() || g.spreadsEnding() || g.roster.busy() || g.windows.unseen > 0 || g.wallets.uncounted > 0 ||
+		len(g.ringing()) > 0 || g.anyOverdue() || g.spreadsEnding() || g.roster.busy() || g.windows.unseen > 0 || g.wallets.busy() ||
 		g.mayEnd(g.closing) || g.movesBusy() || g.closuresBusy() || g.roster.rekeying.busy()
 }
 

@@ -176,6 +176,18 @@ func TestAHolderThatNeverAnswersHoldsUpNoPaymentFromTheNewWallet(t *testing.T) {
 	require.True(t, w.Missed(4))
 }
 
+// Otherwise some of the answers would still count after the rest.
+func TestAGroupDoesNotRestWhileItsHoldersHaveYetToAnswer(t *testing.T) {
+	w, _ := withALostKey(t)
+	w.Withdraw("a", 50_000)
+	stepsWith(w, 1, leavingOut())
+	w.Carry(charter.Change{Action: charter.Pause, Treasury: charter.Group})
+	stepsWith(w, 6, leavingOut(4, 5))
+	require.True(t, w.Busy())
+	stepsWith(w, 6, leavingOut(4, 5))
+	require.False(t, w.Busy())
+}
+
 func TestATreasuryThatWaitsForOtherThingsDoesNotKeepAskingTheHolders(t *testing.T) {
 	w, _ := withALostKey(t)
 	w.ConfirmAfter, w.SubmitAfter = 1000, 1000

@@ -47,6 +47,9 @@ type wallets struct {
 	late   late
 }
 
+// busy is their part of [Treasury.Busy].
+func (w *wallets) busy() bool { return w.uncounted > 0 || w.holders.waiting }
+
 // of returns the wallet that takes a template's change.
 func (w *wallets) of(template uint64) int {
 	n := w.latest
