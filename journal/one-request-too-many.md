@@ -13,6 +13,6 @@
 
 **Cost.** The others' higher fees can leave a held request short after the floor has fallen, until a deposit comes. `TestRandomFloors` demanded that all are paid at the end, and now first deposits the run's fees if health says that.
 
-**What remains.** In one of 720 seeds of that test, new requests left a held one only tiny coins. It then waited for its bound on fees, in a line that keeps no claim, and lost its funds to later ones. It stayed held, and could be cancelled.
+**What remains.** In one of 720 seeds of that test, new requests left a held one only tiny coins. It then waited for its bound on fees, in a line that keeps no claim, and lost its funds to later ones. It stayed held, and could be cancelled. Claims are kept by line, and such a request can pass through any line, so a full fix needs a claim that follows the request. `TestARequestThatTheFloorHeldKeepsItsFundsWhateverHoldsItNext` is the expected failure.
 
 **Tests.** `TestOneRequestTooManyForTheFloorHoldsUpNoOther` under both plans, and `TestOneRequestTooManyForTheVolumeLimitHoldsUpNoOther`. A copy of `TestAllFeaturesAtOnce` with random floors and dust limits passed 600 seeds.

@@ -176,7 +176,10 @@ func (a *account) childAt(l, last *link, paid cost, rate, most bitcoin.Amount, p
 	if lacksCoins {
 		more = 0
 	}
-	passesLimit := most == ownChild && rate == a.wantedRate() && a.agreed.has(childrenPassLimit) // see limit.go
+	var overLimit bitcoin.Amount // see limit.go
+	if most == ownChild && rate == a.wantedRate() && a.agreed.has(childrenPassLimit) {
+		overLimit = a.rules.Policy().ChildBudget()
+	}
 	switch {
 	case fee(1+more) > most:
 		return errPastBound
@@ -186,7 +189,7 @@ func (a *account) childAt(l, last *link, paid cost, rate, most bitcoin.Amount, p
 		return errTooFewCoins
 	case !a.fitsChildren(l, uint32(1+kept), a.childSize(1+more)+bitcoin.Amount(kept)*a.childSize(1+fewInputs)):
 		return errClusterFull
-	case !a.sparesFunds(fee(1 + more)), !passesLimit && !a.sparesVolume(fee(1+more), 0):
+	case !a.sparesFunds(fee(1 + more)), !a.sparesVolume(fee(1+more), 0, overLimit):
 		return errChildFunds
 	}
 	var added []bitcoin.Coin

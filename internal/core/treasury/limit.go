@@ -16,7 +16,7 @@ import (
 // most that paying it can come to is set aside. The plan spends beyond that, on a higher rate, on
 // more inputs, on a fan-out or on a requester's bump, only if the headroom covers it.
 //
-// Only the group's own children may pass the limit, at no more than the market's rate and within the policy's budget for them.
+// Only the group's own children may pass the limit, at no more than the market's rate and by at most one budget of theirs in any window.
 // A stuck payment counts until it is confirmed, so no wait would make room for its child. No requester decides on such a child.
 
 // load is work that is not in the backlog yet.

@@ -111,7 +111,7 @@ func (a *account) favourLast(pieces []bitcoin.Amount) {
 // spares reports whether the treasury can lose an amount, and gain so many coins, and still pay every admitted
 // request within the funds, the bound on its fees and the volume limit.
 func (a *account) spares(amount bitcoin.Amount, coins int) bool {
-	return a.sparesFunds(amount) && a.sparesVolume(amount, coins)
+	return a.sparesFunds(amount) && a.sparesVolume(amount, coins, 0)
 }
 
 func (a *account) sparesFunds(amount bitcoin.Amount) bool {
@@ -123,8 +123,9 @@ func (a *account) sparesFunds(amount bitcoin.Amount) bool {
 	return b.waiting == 0 || a.guards(b.guard, b.claim(a.wallet.Reserve(a.rate))+amount+a.guardedPrice(b.guard, a.rate).MinCoin())
 }
 
-func (a *account) sparesVolume(amount bitcoin.Amount, coins int) bool {
-	return !a.limited() || a.headroom(load{coins: coins}, a.rate) >= amount && a.headroom(load{amount: amount, coins: coins}, a.rate) >= 0
+// sparesVolume takes the limit to be higher by over.
+func (a *account) sparesVolume(amount bitcoin.Amount, coins int, over bitcoin.Amount) bool {
+	return !a.limited() || a.headroom(load{coins: coins}, a.rate)+over >= amount && a.headroom(load{amount: amount, coins: coins}, a.rate)+over >= 0
 }
 
 // clock returns the time, above zero, by which a line's patience is measured, and how much of that it has.

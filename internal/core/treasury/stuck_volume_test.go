@@ -122,3 +122,30 @@ func TestAStuckPaymentThatFillsTheVolumeLimitGetsAChild(t *testing.T) {
 		require.Equal(t, request.CodeShortOfVolume, code(answer(b.World, "next", 10_000)))
 	}
 }
+
+// The budget renews with the blocks, and the window is longer than that.
+func TestChildrenPassTheVolumeLimitByOneBudgetAtMost(t *testing.T) {
+	const limit, budget = 1_000_000, 100_000
+	b := &bumping{World: onBitcoinUnder(8, func(p *charter.Policy) {
+		p.VolumeLimit, p.VolumeWindow = limit, time.Hour
+		p.SetChildBudget(budget)
+	})}
+	b.Deposit(5e6)
+	b.steps()
+	b.pay("stuck", 990_000)
+	rng, tip := rand.New(rand.NewPCG(1, 1)), uint64(0)
+	for b.FeeRate = 50; b.FeeRate < 400; b.FeeRate += 30 {
+		tip += charter.ChildWindow
+		for range 10 {
+			in := b.Next()
+			tip++
+			tellBlocks(in, tip, 0, rng)
+			b.Run(in)
+		}
+		before := outflow(b.World)
+		b.bump("stuck", int32(b.FeeRate)+10)
+		require.Equal(t, before, outflow(b.World), "a bump adds nothing past the limit")
+	}
+	require.Greater(t, outflow(b.World), bitcoin.Amount(limit+budget/2))
+	require.LessOrEqual(t, outflow(b.World), bitcoin.Amount(limit+budget))
+}

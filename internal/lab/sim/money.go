@@ -75,16 +75,17 @@ func (w *world) notePlanned(t *treasury.Treasury) {
 			out.amount, _ = w.leaves(template)
 		}
 		if w.ledger.onBitcoin() {
-			out.txid, out.child = template.ID(), t.Version() >= 8 && w.isPlannedChild(template)
+			out.txid, out.child = template.ID(), t.Version() >= 8 && w.isPlannedChild(t, template)
 		}
 		b.outflows = append(b.outflows, out)
 	}
 }
 
-// isPlannedChild reports whether t only pays a fee, from an output of an earlier template.
-func (w *world) isPlannedChild(t *bitcoin.Template) bool {
-	isParent := func(out outflow) bool { return out.txid == t.Inputs[0].TxID }
-	return len(t.Outputs) == 1 && len(w.ledger.change(t)) == 1 && slices.ContainsFunc(w.check.outflows, isParent)
+// isPlannedChild reports whether t only pays a fee, from an output of a template that is still in flight. A bump's child
+// looks the same.
+func (w *world) isPlannedChild(plan *treasury.Treasury, t *bitcoin.Template) bool {
+	parent := slices.IndexFunc(w.check.outflows, func(out outflow) bool { return out.txid == t.Inputs[0].TxID })
+	return len(t.Outputs) == 1 && len(w.ledger.change(t)) == 1 && parent >= 0 && !plan.Confirmed(uint64(parent))
 }
 
 // childFees returns what such children have cost in all.
@@ -97,22 +98,27 @@ func (b *books) childFees() (sum bitcoin.Amount) {
 	return sum
 }
 
-// checkVolume checks that no window of real time lets more than the limit out, with all fees but those of such children.
+// checkVolume checks that no window of real time lets more than the limit out, fees included. Only such children may pass
+// it, by one budget.
 func (w *world) checkVolume() {
-	policy, b := &w.group.Charter.Policy, &w.check.books
+	policy, all := &w.group.Charter.Policy, w.check.outflows
 	window := policy.VolumeWindow - w.waitError() - time.Millisecond
 	if window <= 0 {
 		return
 	}
 	w.count("money: volume checked")
+	w.checkWindows(slices.DeleteFunc(slices.Clone(all), func(out outflow) bool { return out.child }), window, policy.VolumeLimit)
+	w.checkWindows(all, window, policy.VolumeLimit+policy.ChildBudget())
+}
+
+func (w *world) checkWindows(outflows []outflow, window time.Duration, limit bitcoin.Amount) {
 	first, sum := 0, bitcoin.Amount(0)
-	limited := slices.DeleteFunc(slices.Clone(b.outflows), func(out outflow) bool { return out.child })
-	for _, last := range limited {
-		for sum += last.amount; last.at-limited[first].at >= window; first++ {
-			sum -= limited[first].amount
+	for _, last := range outflows {
+		for sum += last.amount; last.at-outflows[first].at >= window; first++ {
+			sum -= outflows[first].amount
 		}
-		if sum > policy.VolumeLimit {
-			w.fail("volume: %d left between %v and %v, and the limit is %d in %v", sum, limited[first].at, last.at, policy.VolumeLimit, policy.VolumeWindow)
+		if sum > limit {
+			w.fail("volume: %d left between %v and %v, and the limit is %d in %v", sum, outflows[first].at, last.at, limit, window)
 		}
 	}
 }
