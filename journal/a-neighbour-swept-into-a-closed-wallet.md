@@ -4,7 +4,7 @@
 
 **Cause.** A closing read only its own group's sweeps and its predecessors'. The manual said that nothing could check another group's, which is untrue where the same operators run both.
 
-**Fix.** Each voter also reads every other group of its directory in which it has a seat. A command that votes in many groups reads each once.
+**Fix.** Each voter also reads every other group of its directory in which it has a seat, under the same identity or by its fleet's plan. A command that votes in many groups reads each once.
 
 **Cost.** One group that doesn't answer holds up every closing in its fleet. A closing is never urgent, and passing over that group would take silence for a yes.
 

@@ -14,6 +14,6 @@
 | Await a shared barrier, then read | Each read would still cost its own epochs. |
 | Take the fingerprint out of `GET eras` | Released clients check it there, and the first link is signed over it. |
 
-**What stays.** The fingerprint is all that the marker's chain code takes. With it and the wallet's keys, a stranger derives every address without asking, and the chain of eras says which wallets are closed. So the proof hides only how many addresses the group has, and a closing that is under way. Another chain code would change every address. This is a [known issue](../docs/known-issues.md#holes).
+**What stays.** The fingerprint is all that the marker's chain code takes. With it and the wallet's keys, a stranger derives every address without asking, and the chain of eras says which wallets are closed. So the proof hides only how many addresses the group has, and a closing that is under way. Another chain code would change every address. Hiding the fingerprint only in new groups' answers was weighed too. But the answer's bytes are documented, so a client that follows 0.7.0's manual would work with such a group until its first change of members, and then stop. This is a [known issue](../docs/known-issues.md#holes).
 
 **Tests.** `TestOnlyWhoeverHasTheCharterLearnsWhatIsBarred`, `TestCallsForWhatIsBarredShareTheBarriersOfStrangers` and `TestCallsThatHangUpLeaveFewReadsBehind`. `TestAStrangerCannotDeriveAnUnspentAddress` is expected to fail.

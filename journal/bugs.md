@@ -324,6 +324,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [One signer could answer an approval](liar-answered-an-approval.md)
 - [Steady reads kept every signer marked down](reads-kept-signers-down.md)
 - [A quiet treasury's calls joined an outage's backlog](quiet-calls-after-an-outage.md)
+- [Quiet treasuries became busy ones by waiting](quiet-treasuries-became-busy-by-waiting.md)
 
 ## The Python client
 
@@ -409,6 +410,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A copy from the last second before a crash passed for the original](notched-seals.md)
 - [A copy was put back around its tripwire](a-skipped-tripwire.md)
 - [An era's end took over 200 syncs in a row](an-eras-end-on-a-slow-disk.md)
+- [A copy waited for a state that its peers had dropped](a-copy-waited-for-a-dropped-state.md)
 
 ## Damaged disks
 

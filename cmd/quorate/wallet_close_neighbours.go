@@ -14,7 +14,7 @@ import (
 )
 
 // Any group can retire a treasury to another's address. Only its own operators can read where it sweeps to, so a voter reads
-// each other group of its directory in which it has a seat.
+// each other group of its directory in which it has a seat: under the same identity, or as the same operator of a fleet.
 
 // checkNeighbours fails unless each of those is known to send nothing to the wallets below a number.
 func (v *vote) checkNeighbours(ctx context.Context, below int, watched ledger.Extent) error {

@@ -34,7 +34,7 @@ func isPeersFault(err error) bool {
 // segments come from every peer that holds the same state, so that none of them bears all the work. If the
 // source fails, another of those takes over. When they may all be liars, it begins again with another state, and keeps the
 // segments that it has. That is dear, since a busy group changes many of them in seconds, and busy peers are often late. So
-// a state that an honest peer has held is given up only once it lags. See journal/even-upkeep.md.
+// a state that an honest peer has held is given up only once it lags, or an honest peer has dropped it and none holds it. See journal/even-upkeep.md.
 //
 // Invariant: a segment is stored only while copy is set, and only if that copy has listed it as missing.
 type Copier struct {
@@ -180,6 +180,9 @@ func (c *Copier) step(now time.Time, next uint64) error {
 	}
 	if c.Flowing() {
 		c.tookAt = now
+	}
+	if c.holders == 0 && c.past.Len() >= c.Verifier.WeakQuorum {
+		c.stop()
 	}
 	if c.proof != nil && c.lags(now) && (c.holders == 0 || c.othersOffer(next)) {
 		c.peers[c.source].failed(now, failureRest)

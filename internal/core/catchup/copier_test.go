@@ -117,3 +117,25 @@ func TestAStateThatHonestPeersHeldOutlastsTheirLateness(t *testing.T) {
 		}
 	}
 }
+
+// After a crash of the others, the state that they were serving is gone.
+func TestAStateThatHonestPeersHaveDroppedIsGivenUpAtOnce(t *testing.T) {
+	for dropped, kept := range map[int]bool{2: true, 3: false} {
+		now, copier := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), newIdleCopier()
+		proof := &StateProof{Epoch: 50, Step: Step{State: checkpoint.Summary{ManifestSize: 1 << 20}}}
+		copier.busy, copier.proof, copier.tookAt, copier.chunkAt, copier.vouched = true, proof, now, now, true
+		for peer := range dropped {
+			copier.Offer(peer, 100)
+		}
+		for range 2 {
+			_, asks, err := copier.Advance(now, 1, false)
+			check(err)
+			for _, ask := range asks {
+				copier.Receive(now, ask.Peer, Reply{ask.Query.ID, (&StateProof{Epoch: 99}).Append(nil)})
+			}
+		}
+		if (copier.proof != nil) != kept {
+			t.Errorf("%d peers have dropped it, and kept is %v", dropped, !kept)
+		}
+	}
+}
