@@ -292,6 +292,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Over 64 readers of balances crowded each other out](balances-of-many-keys.md)
 - [Anyone could call `GET barred`, as fast as the group answered](barred-took-no-charter.md)
 - [One key's streams took 830 MiB again](garbage-of-streams.md)
+- [Pacing by the CPU that a process really gets did not stop the collapse](pacing-by-the-real-share.md)
 
 ## The Go client
 
