@@ -149,6 +149,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 
 ## Links between signers
 
+- [Detours filled the bandwidth, and fed on that](detours-filled-the-line.md)
 - [A long `peer.via` took quadratic time](quadratic-via.md)
 
 ## Signing

@@ -1,5 +1,7 @@
 # Going around a link that stalls
 
+**Detours have since been taken out,** because they [filled a host's bandwidth](detours-filled-the-line.md). The figures here are with them. The other changes stay.
+
 ## The problem
 
 After a lost packet, TCP holds everything behind it for 200 ms or more. Across four sites that is three rounds or more. With eight such stalls a second among the links between sites, release 0.7.0 had a p99 of 1,165 ms at 2,000 a second, against about 400 on sound links.
@@ -61,7 +63,7 @@ One run each, with 3 million coins, on a shared machine. The p99 is in ms, and i
 
 The first and third rows still had the further collectors. With Ireland dead, calm seconds have about 640. In the second and fourth rows, which ran in turn, a request took 13% and 8% more CPU, and 45% and 40% more bytes.
 
-On sound links, two runs of 15 s each had a median second's p99 of 416 and 406 before, and 403 and 410 after. Their whole p99s were 442 and 589, against 563 and 608, which the first second decides. A request took 146 and 141 µs, against 119 and 156. Signers sent 14 to 22% more bytes, probably for detours around a signer that is briefly late.
+On sound links, two runs of 15 s each had a median second's p99 of 416 and 406 before, and 403 and 410 after. Their whole p99s were 442 and 589, against 563 and 608, which the first second decides. A request took 146 and 141 µs, against 119 and 156. Signers sent 14 to 22% more bytes, probably for detours around a signer that is briefly late. That figure hid much: a tester later measured over three times the bytes at the signers that carry no clients.
 
 ## What failed
 

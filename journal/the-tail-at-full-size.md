@@ -19,7 +19,7 @@ These are three pairs of 8c0cb01c and 52feaee9, on a virtual machine with 32 AMD
 | `stalls-often` | 845, 794, 909 | 717, 429, 550 | 0.65 | 0.8; 650 ms |
 | `one-way` | 550, 672, 710 | 717, 422, 1,024 | 1.07 | **0.8**; **650 ms** |
 
-Bold aims are missed. Some doubts remain:
+Bold aims are missed. What the last three rows gained came mostly from detours, which were [taken out again](detours-filled-the-line.md). The other runs across regions had them too. Some doubts remain:
 
 - **The backlog's ratio is within the noise of its aim.** On another such machine the release took 14.4, 15.0 and 15.1 s, and two pairs on a busy one [showed no gain](a-backlog-goes-oldest-first.md). One bystander there waited 2.3 s.
 - **`rolling` is milder than the case that gave 27 s,** whose workload we don't have. It was not run at 30 million coins.

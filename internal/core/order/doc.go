@@ -11,7 +11,7 @@
 //   - pacer (pace.go) times the signer's own blocks, and proposer (parents.go) picks their references;
 //   - cohorts (cohort.go) say whom distant signers keep step with, by what the sounder (sounding.go) measures;
 //   - waitlist (wait.go) holds blocks that lack parents, and fetcher (fetch.go, want.go, queue.go) asks for those;
-//   - relays (relay.go, detour.go) goes around links that are cut or stalled;
+//   - relays (relay.go) goes around links that are cut;
 //   - budgets (budget.go), twinStore (twins.go) and stowage (stow.go) bound what liars can make a signer hold.
 //
 // The caller must:

@@ -11,6 +11,9 @@ import (
 // keeps getting an author's blocks only by fetching them takes a lease: the peer that delivered one
 // passes on the next ones as they come. Leases are counted in rounds, so an idle group sends nothing,
 // and they end by themselves once the author's own copies arrive again.
+//
+// An author that is merely late is no reason for a lease. A host whose bandwidth is used up makes every author late, and the
+// copies would take more of it: see journal/detours-filled-the-line.md.
 const (
 	leaseRounds = 32
 	// A link counts as cut when a fetch wins against the author's own copy although that is overdue,
@@ -29,8 +32,7 @@ const (
 )
 
 // relays holds the leases that this signer has taken and given. For those it passes on at most one block of an author in
-// each round to each peer. It takes at most one lease for an author from a peer in each round,
-// and a detour besides.
+// each round to each peer. It takes at most one lease for an author in each round.
 type relays struct {
 	*dag
 	fetcher *fetcher
@@ -137,7 +139,15 @@ func (rs *relays) advance(now time.Time) (again time.Time) {
 	for author := range rs.routes {
 		again = Earliest(again, rs.judge(now, author))
 	}
-	return Earliest(again, rs.takeDetours(now))
+	return again
+}
+
+// longestGap returns how long after one block a signer's next is overdue. It is zero unless signers are far apart.
+func (rs *relays) longestGap() time.Duration {
+	if rs.pacer.cohorts.current().members == 0 {
+		return 0
+	}
+	return rs.pacer.RoundTime() * 5 / 4
 }
 
 // callsForLease reports whether b, which came from another than its author, shows that a lease

@@ -20,6 +20,9 @@ type network struct {
 	links  [maxNodes][maxNodes]link
 	lossy  int // percent of messages that are lost; as many are repeated, and as many held back
 
+	bandwidth int // of each host, in bytes a second each way; zero for no limit
+	hosts     [maxNodes]host
+
 	// script, if set, may rewrite or (with nil) drop a message.
 	script func(from *node, member int, m replica.Message) replica.Message
 
@@ -38,6 +41,20 @@ type link struct {
 	delay, extra time.Duration
 	cuts         int              // the faults that have it cut
 	busyUntil    [2]time.Duration // by lane: keeps its messages in order
+}
+
+// host is what all the links of one node share. Each direction is busy until some time.
+type host struct{ sending, receiving time.Duration }
+
+// occupy takes bandwidth for a message at both ends, and returns when the message has passed them.
+func (net *network) occupy(now time.Duration, from, to *node, size int) time.Duration {
+	if net.bandwidth == 0 {
+		return now
+	}
+	takes := time.Duration(size) * time.Second / time.Duration(net.bandwidth)
+	up, down := &net.hosts[from.index].sending, &net.hosts[to.index].receiving
+	*up, *down = max(*up, now)+takes, max(*down, now)+takes
+	return max(*up, *down)
 }
 
 // longest returns the most that a message takes on a link without faults.
@@ -153,7 +170,8 @@ func (w *world) transmit(from, to *node, m replica.Message, lane peer.Lane, size
 		return
 	}
 	w.vigil.credit(from, to, m)
-	l.busyUntil[lane] = max(l.busyUntil[lane], w.now+l.delay+l.extra+w.upTo(w.net.longest(l)-l.delay))
+	left := w.net.occupy(w.now, from, to, size)
+	l.busyUntil[lane] = max(l.busyUntil[lane], left+l.delay+l.extra+w.upTo(w.net.longest(l)-l.delay))
 	carry := func(delay time.Duration) {
 		*queued += size
 		p.after(delay, func(now time.Time) {

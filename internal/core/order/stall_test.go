@@ -16,18 +16,7 @@ func stalled(w **world, usual func(from, to int) time.Duration, link [2]int, fro
 	}
 }
 
-// With five signers, each round needs them all. The first block that names the missing one would come a round later.
-func TestAPeerPassesOnABlockThatIsOverdue(t *testing.T) {
-	t.Parallel()
-	var w *world
-	w = newWorld(7, 5, 0, stalled(&w, sites("abcde--", nil), [2]int{2, 0}, 3*time.Second, 3600*ms))
-	w.run(5 * time.Second)
-	if got := slices.Max(w.waits(t, 0, 2500*ms, 4*time.Second)); got > 345*ms {
-		t.Errorf("the wait is %v", got)
-	}
-}
-
-func TestDetoursAreTakenOnlyAroundAStall(t *testing.T) {
+func TestLeasesAreTakenOnlyAroundAStall(t *testing.T) {
 	var w *world
 	w = newWorld(7, 5, 0, stalled(&w, sites("VVWWIIT", continents), [2]int{2, 0}, 6*time.Second, 6300*ms))
 	leased := func() bool {
@@ -55,7 +44,7 @@ func TestAStallDoesNotLengthenALinksFigure(t *testing.T) {
 	}
 }
 
-// Signer 2 is late, so its peers take detours. Signer 0 then reads its neighbour's copy a moment before the author's own.
+// Signer 2 is late while signer 0 has a lease for it. Signer 0 then reads its neighbour's copy a moment before the author's own.
 func TestACopyThatWinsByAMomentShowsNoCut(t *testing.T) {
 	var w *world
 	usual := sites("VVWWIIT", continents)
@@ -69,8 +58,11 @@ func TestACopyThatWinsByAMomentShowsNoCut(t *testing.T) {
 		}
 		return delay
 	})
-	w.run(3500 * ms)
-	if n := w.nodes[0]; slices.Max(n.relays.routes[2].taken) == 0 || n.CutOff() != 0 {
-		t.Errorf("leases until %v; cut off: %07b", n.relays.routes[2].taken, n.CutOff())
+	w.run(2900 * ms)
+	n := w.nodes[0]
+	n.relays.take(3, 2, n.top+leaseRounds)
+	w.run(600 * ms)
+	if passed := w.nodes[3].relays.routes[2].given[0].passed; passed == 0 || n.CutOff() != 0 {
+		t.Errorf("blocks were passed on up to round %d; cut off: %07b", passed, n.CutOff())
 	}
 }
