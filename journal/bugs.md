@@ -53,6 +53,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 
 ## Books, control and the gateway
 
+- [The audit failed while an old wallet lacked holders](confirmed-coins-seemed-pending.md)
 - [Approved, and still unpaid](approved-and-still-unpaid.md)
 - [The last false answers](false-answers.md)
 - [Four faults beside two fixes](volume-and-dropped-keys.md)

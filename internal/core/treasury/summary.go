@@ -117,6 +117,9 @@ type Summary struct {
 // Summary returns the treasury's figures, without reading the disk.
 func (a Account) Summary() Summary {
 	coins, available := a.pool.Total(pool.Confirmed)
+	if a.agreed.has(asideIsAvailable) {
+		coins, available = coins+a.pool.Aside(), available+a.pool.AsideValue()
+	}
 	_, all := a.pool.Total(pool.Planned)
 	b := &a.backlog
 	unowed := b.line(givenUp).amount

@@ -223,6 +223,27 @@ func TestPaymentsKeepOffAWalletThatTooFewCanSignFor(t *testing.T) {
 	}
 }
 
+func TestConfirmedCoinsStayAvailableWhileTheirWalletLacksHolders(t *testing.T) {
+	for _, plan := range []int{7, 8} {
+		w, _ := withALostKeyUnder(t, plan)
+		without := func(member int, p *treasury.Payload) bool {
+			p.Speaks = plan
+			return member != 4 && member != 5
+		}
+		stepsWith(w, 8, without)
+		before := w.First().Summary()
+		w.Withdraw("more than the new wallet has", 15_000_000)
+		stepsWith(w, 20, without)
+		s := w.First().Summary()
+		require.Equal(t, plan, s.Version)
+		require.Contains(t, w.First().Holdup(), "coins of an old wallet")
+		require.Zero(t, s.InFlight)
+		require.Equal(t, before.Available-s.Totals.Fees, s.Available+s.Pending)
+		require.Equal(t, plan == 8, s.Pending == 0)
+		require.Equal(t, plan == 8, s.Coins >= before.Coins)
+	}
+}
+
 // The ledger would take such an output for change, which the plan has not counted.
 func TestNoPaymentWithoutChangeToTheNextHomeIsInFlightWhenItsWalletBegins(t *testing.T) {
 	const coin, number = 100_000, 1

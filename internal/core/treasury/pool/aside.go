@@ -89,6 +89,17 @@ func (p *Pool) Aside() uint64 {
 	return p.aside.Peek().coins.Len()
 }
 
+// AsideValue returns what they hold.
+func (p *Pool) AsideValue() (value bitcoin.Amount) {
+	if p.Aside() == 0 {
+		return 0
+	}
+	for _, s := range &p.aside.Peek().shelves {
+		value += s.value
+	}
+	return value
+}
+
 // Restore begins to put back all that is set aside, if any of it lies in a wallet from oldest on.
 // It moves up to so many coins. Call [Pool.Stow] afterwards.
 func (p *Pool) Restore(oldest int, most uint64) {

@@ -159,10 +159,11 @@ func (late *lateEvents) atCut(treasury uint32, got *reading, held bitcoin.Amount
 }
 
 // checkSpendable holds a treasury's pool against its statement. They differ by the coins that templates in flight spend.
+// With none in flight, pending can only be confirmed coins that wait for their wallet's holders, as plan 7 counts those.
 func (p *placing) checkSpendable(treasury uint32, got *reading) {
-	if b := got.balance; b.Available > got.last.Closing || b.InFlight == 0 && b.Available != got.last.Closing {
-		p.report.Fail(audit.MisplacedCoins, "treasury %d can spend %d satoshis and has %d transactions in flight, but its statement has %d",
-			treasury, b.Available, b.InFlight, got.last.Closing)
+	if b := got.balance; b.Available > got.last.Closing || b.InFlight == 0 && b.Available+b.Pending != got.last.Closing {
+		p.report.Fail(audit.MisplacedCoins, "treasury %d has %d satoshis available, %d pending and %d transactions in flight, but its statement has %d",
+			treasury, b.Available, b.Pending, b.InFlight, got.last.Closing)
 	}
 }
 

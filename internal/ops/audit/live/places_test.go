@@ -210,6 +210,12 @@ func TestEachCoinHasOnePlace(t *testing.T) {
 	require.Equal(t, [...]bitcoin.Amount{12_990, 9990, 3000, 0, 0}, placesOf(e.audit(t)))
 }
 
+func TestCoinsThatPlan7CallsPendingForLackOfHoldersAreInTheirPlace(t *testing.T) {
+	e := newEstate()
+	e.said.Available, e.said.Pending, e.unbooked = 0, 9990, -9990
+	e.audit(t)
+}
+
 func TestACoinInNoPlaceOrInTwoFailsTheAudit(t *testing.T) {
 	for name, spoil := range map[string]func(e *estate){
 		"a deposit is passed over":      func(e *estate) { e.deposit(openAddress, 50, ledger.Outside) },
@@ -220,6 +226,7 @@ func TestACoinInNoPlaceOrInTwoFailsTheAudit(t *testing.T) {
 		"a closed coin is credited":     func(e *estate) { e.said.Available, e.said.GivenUp = 10_690, 0 },
 		"an open coin is written off":   func(e *estate) { e.said.Available, e.said.GivenUp = 0, 10_690 },
 		"the pool lacks a coin":         func(e *estate) { e.said.Available, e.unbooked = 0, -9990 },
+		"the pool has a coin too many":  func(e *estate) { e.said.Pending = 50 },
 		"a record has no coin": func(e *estate) {
 			e.giveUp(e.deposit(closedAddress, 50, ledger.Outside), &e.records)
 			e.records.Payments[0].Coin = e.change.Text()
