@@ -40,6 +40,23 @@ func (s *server) itemize(ctx context.Context, results []client.Result) []client.
 	}
 }
 
+// addRejections itemizes only the results that are cancelled. A receipt doesn't say whether an approver rejected those.
+func (s *server) addRejections(ctx context.Context, results []client.Result) {
+	var places []int
+	var cancelled []client.Result
+	for i, r := range results {
+		if r.Error != nil && r.Error.Code == client.CodeCancelled && r.LacksFigures() {
+			places, cancelled = append(places, i), append(cancelled, r)
+		}
+	}
+	if len(cancelled) == 0 {
+		return
+	}
+	for i, r := range s.itemize(ctx, cancelled) {
+		results[places[i]] = r
+	}
+}
+
 func (s *server) fillBills() {
 	for {
 		select {

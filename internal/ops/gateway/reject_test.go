@@ -30,13 +30,15 @@ func TestARejectionReachesTheBackEndAsACancelWithItsTrueReason(t *testing.T) {
 	shop.pay("withdrawals?wait=confirmed", "confirmed", item("fine", 20_000))
 	results := approver.pay("withdrawals", "refused:cancelled confirmed:too_late", item("odd", 20_000, no), item("fine", 20_000, no))
 
-	for _, r := range []client.Result{
+	for i, r := range []client.Result{
 		results[0],
 		get[wire.Results](shop, "status?id=odd").Results[0],
 		get[client.Page](shop, "withdrawals?status=refused").Results[0],
 		shop.pay("withdrawals?itemize=true", "refused:cancelled", item("odd", 20_000))[0],
+		shop.pay("withdrawals", "confirmed refused:cancelled", item("fine", 20_000), item("odd", 20_000))[1],
+		ask[wire.Results](shop, 200, "POST", "cancel", `{"ids":["odd"]}`).Results[0],
 	} {
-		require.Equal(t, []client.Rejection{{By: "desk", Reason: "on a <list>"}}, r.Rejections.All())
+		require.Equal(t, []client.Rejection{{By: "desk", Reason: "on a <list>"}}, r.Rejections.All(), "answer %d", i)
 	}
 	webhook := b.await(2)[1]
 	require.Equal(t, "withdrawal.refused", b.parse(webhook).Type)

@@ -42,6 +42,8 @@ func withdraw(c *call) error {
 	// for a back end without webhooks. journal/gateway.md has the cost.
 	if itemize {
 		results = c.server.itemize(c.ctx, results)
+	} else {
+		c.server.addRejections(c.ctx, results)
 	}
 	return c.answer(wire.Results{Results: results}, nil)
 }

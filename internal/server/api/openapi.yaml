@@ -990,7 +990,7 @@ components:
         confirmed_at: { type: string, format: date-time, description: When the group agreed that the ledger had confirmed it. }
         confirmations: { type: integer, description: "How deep a `submitted` payment is, if it is in a block. Only a gateway's status gives this, with `confirmations=true`." }
         adopted: { type: boolean, description: "An earlier group paid it, and the operators added its id after the handover. No receipt covers this." }
-        undated: { type: boolean, description: "A time is missing that a later status will have. An answer with receipts doesn't say this, and a gateway's submission does only with `itemize`." }
+        undated: { type: boolean, description: "A time is missing that a later status will have. An answer with receipts doesn't say this, and a gateway's submission does only with `itemize`, or for a cancelled request." }
         waiting: { type: string, description: "Why it hasn't moved on, for people." }
         retry: { type: boolean, description: "The id was known when this call reached the signer, perhaps from the sender's own try at another. A gateway leaves it out." }
         error: { $ref: "#/components/schemas/Error" }
