@@ -32,3 +32,17 @@
 | Repeated fields and bad signatures are refused | `parse_test.go`, `TestPayloadRoundTripAndVerify` |
 | A torn write is dropped | `TestLogErasesATornWrite` |
 | No request starves | `TestLargeRequestIsNotStarved` |
+
+## The same reading of 0.7.0
+
+A reader listed 22 more. Where the product could keep the stronger statement, it was mended, and those bugs have their own entries. So has the choice of [one fault model](five-with-two-copies.md). In the rest the rule now names its exception:
+
+| exception | why it stays |
+|---|---|
+| After a salvage, an id that is not `refused` may be paid anew | No record is left that could refuse it. |
+| A backup can lapse | Otherwise one bucket's outage would stop its signer. |
+| `ENDED` files don't end an older copy of a key | Only the ledger reaches every copy. |
+| A return is outside the volume limit | It takes nothing that was credited, and five operators vote for it. |
+| A change of members pauses payments | The signers must agree on one last epoch. |
+| Receipts and milestones end with their signers' seats | Former members could forge them. |
+| An estimate says `volume_limit` for `short_of_volume`, and two commands have their own exit codes | Programs that follow 0.7.0's manual go by those. |

@@ -573,7 +573,7 @@ paths:
                         fee: { type: integer, format: int64, description: Consolidations included. }
                         limit: { type: integer, format: int64, description: The bound that its fees would get. }
                         allowed: { type: boolean, description: False if it would be answered with fee_limit or has a refusal. }
-                        refusal: { type: string, description: "The code with which the policy would refuse it. Unless that is volume_limit, it has no fee." }
+                        refusal: { type: string, description: "The code with which the policy would refuse it. volume_limit also stands for short_of_volume, which is not final. With any other code it has no fee." }
                         uncounted: { type: boolean, description: "Its amount uses no volume, being exempt or pending." }
                         tight: { type: boolean, description: "The answer is for one batch with the rows that pass before it. It may be the opposite once those are paid." }
                         waits: { type: boolean, description: "Even in one batch, it is judged only after a review or a wait for coins." }
@@ -1323,7 +1323,7 @@ components:
           type: array
           description: Absent if the operators approve.
           items: { type: object, required: [name, key], properties: { name: { type: string }, key: { type: string } } }
-        exempt: { type: array, items: { type: string }, description: "Addresses that no largest amount, volume limit or review applies to." }
+        exempt: { type: array, items: { type: string }, description: "Addresses that no largest amount, volume limit or review applies to. The fees of payments to them count as volume." }
         if_short: { type: string, enum: [retry], description: "As in a batch, for every batch." }
         screen_deposits: { type: boolean, description: "A deposit from outside is frozen, until an approver releases it." }
         releasers: { type: array, description: "In place of `approvers`, if no withdrawal is reviewed.", items: { type: object, properties: { name: { type: string }, key: { type: string } } } }
