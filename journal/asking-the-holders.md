@@ -20,6 +20,8 @@ The word is an approval that its member puts in its own block, inside the envelo
 
 **Cost.** None with one wallet, or while all have every key, beyond a signer's word when it loses or regains its ledger in a group with several wallets. Otherwise a payment in a quiet group takes about three rounds more, whichever coins it gets. That figure is counted, and not timed. A busy group plans in every epoch that has five holders' blocks.
 
+**A slip that review found.** A request that only just keeps its bound on fees is admitted by counting the very coins that it would take, if it gets its template in the same epoch. The question broke that: deposits that came meanwhile were taken first, and one request paid 9,072 satoshis where its bound was 9,000. While a wallet with coins lacks a holder, such a request now gets `fee_limit`, as it does during a stall (`TestARequestThatWaitsForTheHoldersKeepsItsBoundOnFees`).
+
 **What stays.** A holder can fail between its word and its signature, and a liar can give its word and not sign. A bump is answered at once, so its child goes only by the words and the absences.
 
 **Tests.** Those in `treasury/holders_test.go`, two of which also run plan 7 and see it spend the old coin, and `TestNoPaymentWaitsForTheHoldersThatAnIdleGroupHasLost`. `seats/08` and `seats/09` pass.

@@ -117,7 +117,7 @@ func (a *account) countedInputs(b bill, rate bitcoin.Amount) (int, pool.Stage) {
 // mayRelyOnCoins reports whether [account.countedInputs] may admit a bill. A deposit can change which coins come first.
 // So it must get its template in this epoch, or else stay within its allowance on any of them at the lowest rate.
 func (a *account) mayRelyOnCoins(b bill) bool {
-	if !a.paused() && a.nodesTake(a.rate) && a.shareWait() == 0 && !a.full() && !a.awaitsHolders() {
+	if !a.paused() && a.nodesTake(a.rate) && a.shareWait() == 0 && !a.full() && !a.awaitsHolders() && !a.wallets.mayAsk(a.agreed) {
 		return true
 	}
 	return mostFees(a.wallet, b, relayRate, a.inputsBehind(0, a.termsAt(b, relayRate, 0).need, relayRate)) <= b.allowance

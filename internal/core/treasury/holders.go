@@ -130,6 +130,15 @@ func (w *wallets) holdersAreHere(g *agreement) bool {
 	return !w.heedsHolders(g) || w.signsWithin(g, g.membersWhere(func(m int) bool { return g.market.heard[m] == g.epoch }))
 }
 
+// mayAsk reports whether [wallets.mayPlan] could keep a request from its template in the epoch that admits it.
+func (w *wallets) mayAsk(g *agreement) bool {
+	if !w.heedsHolders(g) {
+		return false
+	}
+	_, anyWeak := w.oldestWeak(g, w.signable)
+	return anyWeak || w.holders.waiting
+}
+
 // mayPlan reports whether the present epoch may make templates. If not, it has asked the holders, and the caller must try again.
 func (w *wallets) mayPlan(g *agreement) bool {
 	h := &w.holders

@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
 )
 
 // watchWallets returns the oldest wallet of each template that is planned from now on.
@@ -199,5 +201,29 @@ func TestATreasuryThatWaitsForOtherThingsDoesNotKeepAskingTheHolders(t *testing.
 	for i := range 20 { // the fifth holder has a block in every other epoch
 		stepsWith(w, 1, leavingOut(5, 5-i%2))
 		require.False(t, w.Busy())
+	}
+}
+
+// Its coins lie at the top of their shelf. Those that come while the holders are asked lie at the bottom, and are taken first.
+func TestARequestThatWaitsForTheHoldersKeepsItsBoundOnFees(t *testing.T) {
+	const amount = 90_000
+	for plan, admitted := range map[int]bool{7: true, treasury.Version: false} {
+		w := groupUnder(plan, 2)
+		w.FeeRate, w.Group = 1, w.Group.Seating(charter.Transition{Era: 1, Seat: 6}, "hal", chartertest.Stranger("hal"))
+		restart(w)
+		b := newWalletBook(t, w)
+		beginWallet(t, w, func() {})
+		for range 60 {
+			b.deposit(bitcoin.Place{Treasury: 1}, 2559)
+		}
+		require.True(t, w.Settle(100))
+		w.Send(request.Withdrawal{Treasury: 1, ID: "a", Script: treasurytest.Payee, Amount: amount})
+		got := code(w.Step().Answers[0][0])
+		for range 300 {
+			b.deposit(bitcoin.Place{Treasury: 1}.In(1), 2304)
+		}
+		require.True(t, w.Settle(100))
+		require.LessOrEqual(t, must(w.Account(1)).Summary().Totals.Fees, w.Policy().FeeBound().Of(amount), "plan %d", plan)
+		require.Equal(t, admitted, got == "", "plan %d answers %q", plan, got)
 	}
 }
