@@ -99,6 +99,10 @@ type balance struct {
 	Epoch      uint64 `json:"epoch"`
 	Position   uint64 `json:"ledger_position"`
 	Cursor     uint64 `json:"cursor"`
+
+	Frozen      int64 `json:"frozen,omitempty"`
+	FrozenCoins int64 `json:"frozen_coins,omitempty"`
+	Screened    int64 `json:"screened,omitempty"`
 }
 
 type deposit struct {

@@ -16,6 +16,8 @@ type row struct {
 	ConfirmedAt time.Time `json:"confirmed_at"`
 	ReceivedAt  time.Time `json:"received_at,omitzero"`
 	Balance     int64     `json:"balance"`
+	Frozen      int64     `json:"frozen,omitempty"`
+	SpeedsUp    string    `json:"speeds_up,omitempty"`
 }
 
 // A movement is the part of a row that the ledger and the requests determine.
@@ -32,9 +34,10 @@ type movement struct {
 	Amount       int64  `json:"amount"`
 	Fee          int64  `json:"fee"`
 	Change       int64  `json:"change"`
+	FrozenChange int64  `json:"frozen_change,omitempty"`
 }
 
-// A sheet is a page of a treasury's statement or of its deposits, with the period that was asked for.
+// A sheet is a page of a treasury's statement, deposits or screened deposits, with the period that was asked for.
 type sheet struct {
 	Treasury int       `json:"treasury"`
 	From     time.Time `json:"from,omitzero"`
@@ -48,6 +51,10 @@ type sheet struct {
 	More     bool      `json:"more"`
 	Final    bool      `json:"final"`
 	Error    *apiError `json:"error,omitempty"`
+
+	FrozenOpening int64      `json:"frozen_opening,omitempty"`
+	FrozenClosing int64      `json:"frozen_closing,omitempty"`
+	Screened      []screened `json:"screened,omitempty"`
 }
 
 // offerDeposits pays the group's addresses from outside, some before they are watched.
@@ -134,12 +141,15 @@ func (t *tenants) followAll(ctx context.Context) {
 		default:
 			t.record(e, resp.StatusCode, nil, nil)
 			t.streamed.Store(line.Cursor)
+			if len(e.Deposits) > 0 {
+				t.lastCredit.Store(e.Deposits[len(e.Deposits)-1].Amount)
+			}
 			e.Results, e.Deposits = nil, nil
 		}
 	}
 }
 
-// closeBooks records the ledger, and each treasury's deposits and whole statement, every page from any signer.
+// closeBooks records the ledger and the books.
 func (t *tenants) closeBooks(ctx context.Context) (err error) {
 	var b balance
 	var end totals
@@ -154,8 +164,18 @@ func (t *tenants) closeBooks(ctx context.Context) (err error) {
 	if err := errors.Join(err, t.ledger.transactions(ctx, 0, end.Head, func(tx transaction) { t.rec.add(entry{Kind: kindTx, Tx: &tx}) })); err != nil {
 		return fmt.Errorf("reading the ledger: %w", err)
 	}
+	return t.readBooks(ctx, end)
+}
+
+// readBooks ends the record with each treasury's lists of deposits and whole statement, every page from any signer.
+func (t *tenants) readBooks(ctx context.Context, end totals) error {
 	for treasury := range t.treasuries {
-		for _, list := range []string{"statement", "deposits"} {
+		lists := []string{"statement", "deposits"}
+		if t.screening {
+			lists = append(lists, "screened")
+			t.readFrozenSum(ctx, treasury)
+		}
+		for _, list := range lists {
 			for page := (sheet{More: true}); page.More; {
 				e := entry{Kind: kindBooks, Key: t.api.listed.Name, Path: fmt.Sprintf("%s?after=%d&limit=%d", list, page.Next, 1+rand.IntN(300))}
 				if !eventually(ctx, func() (ok bool) { page, ok = t.readSheet(ctx, e, sheet{Treasury: treasury}); return ok }) {

@@ -81,7 +81,10 @@ func readGroup(dir, name string) (*group, error) {
 	}
 	listed := directory.Treasury[i]
 	var c charter
-	file := filepath.Join(dir, listed.Charter)
+	file := listed.Charter
+	if !filepath.IsAbs(file) {
+		file = filepath.Join(dir, file)
+	}
 	if err := readTOML(file, &c); err != nil {
 		return nil, err
 	}

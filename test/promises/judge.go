@@ -45,6 +45,9 @@ type judge struct {
 	tenants  tenantLog
 	wallets  walletLog
 
+	screening screenLog
+	bitcoin   bitcoinLog
+
 	longestOwed time.Duration // from an acknowledgement to the end, outside outages
 	currentFrom time.Duration // when the last older program was gone
 
@@ -67,6 +70,9 @@ func newJudge(t terms) *judge {
 		lastOf:  map[int]uint64{},
 		coins:   map[wire.OutPoint]int64{},
 		spent:   map[wire.OutPoint]bool{},
+
+		screening: screenLog{coins: map[screenKey]*screening{}, sums: map[int]balance{}, ends: map[string]int{}},
+		bitcoin:   bitcoinLog{chain: newChain()},
 	}
 	for i := range j.deposits {
 		j.deposits[i] = map[wire.OutPoint]int64{}
@@ -117,6 +123,10 @@ func (j *judge) add(e entry) {
 		j.addOrders(&e)
 	case kindAllEvents, kindPaidIn, kindPeriod, kindTrespass, kindCoins, kindBooks:
 		j.addBooks(&e)
+	case kindScreened, kindRelease, kindReturn, kindFrozenSum:
+		j.addScreening(&e)
+	case kindOffered, kindBlocks, kindUnconfirmed, kindShown, kindBump, kindCalmBump:
+		j.addBitcoin(&e)
 	case kindCard, kindSeated:
 		j.receipts.lineups.add(&e)
 		j.wallets.add(&e)

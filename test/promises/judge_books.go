@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -41,6 +42,7 @@ func (j *judge) addBooks(e *entry) {
 	case e.HTTP != http.StatusOK:
 	case e.Kind == kindBooks:
 		l.pages = append(l.pages, e.Sheet)
+		j.addScreened(e)
 	case e.Kind == kindPeriod:
 		l.periods = append(l.periods, *e)
 	default:
@@ -73,15 +75,17 @@ type replay struct {
 	coins    map[string]deposit // the unspent ones, by txid:index
 	deposits map[deposit]int
 	moves    map[booked]int
+	frozen   map[string]deposit // those that must have been screened, by txid:index
+	mined    map[string]*mined  // by txid
 }
 
 // internalKinds move nothing but their fee.
-var internalKinds = []string{"fan_out", "consolidation", "merge", "move"}
+var internalKinds = []string{"fan_out", "consolidation", "merge", "move", "child"}
 
 func (d deposit) coin() string { return fmt.Sprint(d.TxID, ":", d.Index) }
 
 func (j *judge) replayLedger() *replay {
-	r := &replay{j, map[string]deposit{}, map[payee]*claim{}, map[string]deposit{}, map[deposit]int{}, map[booked]int{}}
+	r := &replay{j, map[string]deposit{}, map[payee]*claim{}, map[string]deposit{}, map[deposit]int{}, map[booked]int{}, map[string]deposit{}, map[string]*mined{}}
 	r.addPlaces(0, j.Addresses)
 	for i, w := range j.wallets.later {
 		if r.addPlaces(i+1, w.addresses); w.addresses != nil && !bytes.Equal(scriptOf(w.addresses[0][0]), w.home) {
@@ -124,8 +128,15 @@ func (r *replay) addPlaces(wallet int, byTreasury [][]string) {
 
 func (r *replay) credit(d deposit) {
 	r.coins[d.coin()] = d
+	row := movement{Kind: "deposit", TxID: d.TxID, Vout: d.Index, Address: d.Address, AddressIndex: d.AddressIndex, Wallet: d.Wallet, Origin: d.Origin, Amount: d.Amount, Change: d.Amount}
+	if r.isScreened(d) {
+		if !r.freeze(d) {
+			return
+		}
+		row.FrozenChange = -d.Amount
+	}
 	r.deposits[d]++
-	r.moves[booked{d.Treasury, movement{Kind: "deposit", TxID: d.TxID, Vout: d.Index, Address: d.Address, AddressIndex: d.AddressIndex, Wallet: d.Wallet, Origin: d.Origin, Amount: d.Amount, Change: d.Amount}}]++
+	r.moves[booked{d.Treasury, row}]++
 }
 
 // take removes a transaction's inputs, which must all be one treasury's.
@@ -154,7 +165,11 @@ func (r *replay) take(tx *wire.MsgTx) (treasury int, fee int64) {
 func (r *replay) apply(tx *wire.MsgTx, position uint64) {
 	r.tally.transactions++
 	id := tx.TxID()
+	if r.applyFrozen(tx, position) {
+		return
+	}
 	treasury, fee := r.take(tx)
+	r.mined[id] = newMined(tx, fee)
 	var payments []movement
 	var paid []*claim
 	for i, out := range tx.TxOut {
@@ -213,12 +228,13 @@ func (r *replay) pay(c *claim, out deposit, position uint64, home bool) movement
 func (j *judge) checkBooks() {
 	r, l := j.replayLedger(), &j.tenants.books
 	rows, balances := make([][]row, len(j.Addresses)), make([]int64, len(j.Addresses))
-	moves := map[booked]int{}
+	moves, frozenSums := map[booked]int{}, make([]int64, len(j.Addresses))
 	for _, page := range l.pages {
 		if len(page.Deposits) > 0 || len(page.Rows) == 0 && page.Opening == 0 && page.Closing == 0 {
 			continue
 		}
-		j.checkSums(page, balances[page.Treasury])
+		j.checkSums(page, balances[page.Treasury], frozenSums[page.Treasury])
+		frozenSums[page.Treasury] = page.FrozenClosing
 		rows[page.Treasury], balances[page.Treasury] = append(rows[page.Treasury], page.Rows...), page.Closing
 	}
 	for treasury, rows := range rows {
@@ -228,6 +244,9 @@ func (j *judge) checkBooks() {
 				c != nil && (!keeps(&c.confirmedAt, row.ConfirmedAt) || !keeps(&c.receivedAt, row.ReceivedAt)) {
 				j.violate(wrongBooks, "treasury %d's row %+v goes back in time, or has other times than its status", treasury, row)
 			}
+			if row.Kind == "child" {
+				r.addChild(row)
+			}
 			if l.rows++; slices.Contains(internalKinds, row.Kind) {
 				row.Kind = internalKinds[0]
 			}
@@ -236,15 +255,26 @@ func (j *judge) checkBooks() {
 	}
 	compare(j, wrongBooks, "the statements", moves, r.moves)
 	for _, coin := range r.coins {
-		balances[coin.Treasury] -= coin.Amount
+		if r.staysFrozen(coin) {
+			frozenSums[coin.Treasury] -= coin.Amount
+		} else {
+			balances[coin.Treasury] -= coin.Amount
+		}
 	}
-	if slices.ContainsFunc(balances, func(b int64) bool { return b != 0 }) {
-		j.violate(wrongBooks, "the closing balances exceed the ledger's coins by %v", balances)
+	if slices.ContainsFunc(slices.Concat(balances, frozenSums), func(b int64) bool { return b != 0 }) {
+		j.violate(wrongBooks, "the closing balances exceed the ledger's coins by %v, and the frozen sums by %v", balances, frozenSums)
 	}
 	for _, e := range l.periods {
 		j.checkPeriod(e, rows[e.Sheet.Treasury])
 	}
-	j.checkDeposits(r.deposits)
+	j.checkDeposits(r)
+	if j.Screening {
+		r.checkScreening()
+	}
+	if j.Bitcoin {
+		r.checkBumps()
+		j.checkUnconfirmed()
+	}
 	for _, c := range j.tenants.claims {
 		if c.key.who == j.Requester.Name && c.described && c.events != 1 {
 			j.violate(wrongStream, "%v has %d final events", c.key, c.events)
@@ -261,7 +291,7 @@ func (j *judge) checkStatement() {
 		balance = l.pages[0].Opening
 	}
 	for _, page := range l.pages {
-		j.checkSums(page, balance)
+		j.checkSums(page, balance, 0)
 		balance, l.rows = page.Closing, l.rows+len(page.Rows)
 		for _, row := range page.Rows {
 			if row.Kind != "payment" {
@@ -279,25 +309,26 @@ func (j *judge) checkStatement() {
 	}
 }
 
-func (j *judge) checkSums(page *sheet, balance int64) {
-	ok := page.Opening == balance
+func (j *judge) checkSums(page *sheet, balance, frozenSum int64) {
+	ok := page.Opening == balance && page.FrozenOpening == frozenSum
 	for _, row := range page.Rows {
-		balance += row.Change
-		ok = ok && row.Balance == balance
+		balance, frozenSum = balance+row.Change, frozenSum+row.FrozenChange
+		ok = ok && row.Balance == balance && row.Frozen == frozenSum
 	}
-	if !ok || page.Closing != balance {
-		j.violate(wrongBooks, "treasury %d's page up to %d leads from %d to %d, and should end at %d", page.Treasury, page.Next, page.Opening, page.Closing, balance)
+	if !ok || page.Closing != balance || page.FrozenClosing != frozenSum {
+		j.violate(wrongBooks, "treasury %d's page up to %d leads from %d to %d with %d frozen, and should end at %d with %d",
+			page.Treasury, page.Next, page.Opening, page.Closing, page.FrozenClosing, balance, frozenSum)
 	}
 }
 
 // checkPeriod holds a statement that was read under load against all the treasury's rows at the end.
 func (j *judge) checkPeriod(e entry, all []row) {
 	page := e.Sheet
-	var opening int64
+	var opening, frozenSum int64
 	var rows []row
 	for _, row := range all {
 		if row.ConfirmedAt.Before(page.From) {
-			opening = row.Balance
+			opening, frozenSum = row.Balance, row.Frozen
 		} else if row.ConfirmedAt.Before(page.To) {
 			rows = append(rows, row)
 		}
@@ -305,15 +336,15 @@ func (j *judge) checkPeriod(e entry, all []row) {
 	if page.Final {
 		j.tenants.books.final++
 	} else if rows = rows[:min(len(rows), len(page.Rows))]; len(page.Rows) == 0 {
-		opening = page.Opening // the period may not have begun
+		opening, frozenSum = page.Opening, page.FrozenOpening // the period may not have begun
 	}
-	if j.checkSums(page, opening); !slices.Equal(rows, page.Rows) {
+	if j.checkSums(page, opening, frozenSum); !slices.Equal(rows, page.Rows) {
 		j.violate(wrongBooks, "treasury %d's %s had %d rows at signer %d, %v (final: %v), and %d or others at the end", page.Treasury, e.Path, len(page.Rows), e.Signer, e.Return, page.Final, len(rows))
 	}
 }
 
-func (j *judge) checkDeposits(want map[deposit]int) {
-	l := &j.tenants.books
+func (j *judge) checkDeposits(r *replay) {
+	l, want := &j.tenants.books, r.deposits
 	listed, streamed, arrived := map[deposit]int{}, map[deposit]int{}, map[deposit]int{}
 	for _, page := range l.pages {
 		for _, d := range page.Deposits {
@@ -332,7 +363,11 @@ func (j *judge) checkDeposits(want map[deposit]int) {
 	}
 	compare(j, wrongDeposits, "the lists", listed, want)
 	compare(j, wrongDeposits, "the events", streamed, want)
-	for d := range want {
+	all := maps.Clone(want)
+	for _, d := range r.frozen {
+		all[d] = 1
+	}
+	for d := range all {
 		l.deposits++
 		d.TxID, d.Index, d.Origin = "", 0, ""
 		arrived[d]++

@@ -276,6 +276,9 @@ func (j *judge) checkClaim(c *claim) (wait time.Duration) {
 		j.violate(requestLost, "%v was acknowledged at %v", c.key, known)
 	}
 	j.checkOnLedger(c.key, &c.request)
+	if j.Bitcoin && done.seen() { // the rest is up to the miner
+		done = c.first(submitted, refused)
+	}
 	if wait = excused.outside(c.sent.at, done.at); c.content.amount > reviewAbove {
 		wait -= c.review()
 	}
@@ -340,6 +343,12 @@ func (j *judge) finishTenants() *verdict {
 		"rules":    fmt.Sprintf("%d pauses, the slowest in %.2fs; %d trespasses, %d cancels too late; %v", len(j.rules.maybe[paused]), j.rules.slowestPause.Seconds(), l.trespasses, l.tooLate, ends),
 		"health":   j.health.String(),
 		"run":      fmt.Sprintf("%d calls, %d of them failed; %d steps of faults", j.tally.calls, j.tally.unanswered, j.tally.faults),
+	}
+	if j.Screening {
+		j.evidence["rules"] += "; " + j.screening.String()
+	}
+	if j.Bitcoin {
+		j.evidence["api"] += "; " + j.bitcoin.String()
 	}
 	return &j.verdict
 }

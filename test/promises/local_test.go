@@ -53,6 +53,16 @@ func TestPromisesHoldInManyTreasuries(t *testing.T) {
 	checkLocally(t, options{treasuries: 6, duration: 8 * time.Second})
 }
 
+func TestPromisesHoldWhileDepositsAreScreened(t *testing.T) {
+	if v := checkLocally(t, options{treasuries: 4, screening: true, duration: 10 * time.Second}); strings.Contains(v.evidence["rules"], " 0 were released") {
+		t.Error("no deposit was released")
+	}
+}
+
+func TestPromisesHoldForBumpsAndUnconfirmedDeposits(t *testing.T) {
+	checkLocally(t, options{bitcoin: true, duration: 10 * time.Second})
+}
+
 func TestPromisesHoldOnLostFullAndSlowDisks(t *testing.T) {
 	checkLocally(t, options{treasuries: 6, disks: true, duration: 12 * time.Second})
 }
@@ -102,7 +112,7 @@ func checkLocally(t *testing.T, o options) *verdict {
 	}
 	v, err := check(t.Context(), options{
 		program: program, upgradeFrom: o.upgradeFrom, out: out, seed: cmp.Or(o.seed, 1), rate: 100, coins: 5000, flips: 4, shareUpTo: o.shareUpTo, liars: o.liars, logFlips: o.logFlips,
-		copies: o.copies, disks: o.disks, eras: o.eras, seats: o.seats, wallets: o.wallets, treasuries: o.treasuries, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
+		screening: o.screening, bitcoin: o.bitcoin, copies: o.copies, disks: o.disks, eras: o.eras, seats: o.seats, wallets: o.wallets, treasuries: o.treasuries, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
 		// A pause's time includes starting three commands, while other packages' tests have the processors.
 		terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedNotice},
 	})

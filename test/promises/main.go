@@ -2,11 +2,11 @@
 // records all that is sent and answered, adds the ledger's own record, and judges the whole.
 //
 // It is written from the manual alone and shares no code with the signers or their clients, so
-// that a mistake there can't hide itself here. The one exception is in ledger.go.
+// that a mistake there can't hide itself here. The exceptions are in ledger.go and bitcoin.go.
 //
 // Start with run.go, which makes a record (record.go), and judge.go, which reads one. faults.go
 // has the faults of a local run, twins.go and lies.go its liars, timeline.go the faults of a fleet, and
-// operators.go the changes of rules. README.md lists the checks.
+// operators.go the changes of rules. bitcoin.go makes a record on btcd. README.md lists the checks.
 package main
 
 import (
@@ -32,6 +32,7 @@ type options struct {
 	program, dir, treasury, out   string
 	upgradeFrom, damage           string
 	liars, copies, disks          bool
+	screening, bitcoin            bool
 	logFlips                      int
 	rate, coins, shareUpTo, flips int
 	treasuries, eras              int
@@ -62,6 +63,8 @@ func main() {
 	flag.BoolVar(&o.copies, "copies", false, "without --dir: in place of the usual faults, start signers on copies, backups and outdated originals")
 	flag.BoolVar(&o.disks, "disks", false, "without --dir: give the signers backups, and in place of the usual faults lose, slow and fill their disks")
 	flag.IntVar(&o.treasuries, "treasuries", 0, "in place of the usual load, race payments, cancels and approvals in this many treasuries, and check their deposits and statements")
+	flag.BoolVar(&o.screening, "screening", false, "with --treasuries: some screen their deposits, which are released or sent back")
+	flag.BoolVar(&o.bitcoin, "bitcoin", false, "in place of the usual load and faults, bump payments and list unconfirmed deposits on btcd; run it inside the project's module")
 	flag.IntVar(&o.eras, "eras", 0, "have the operators end at least this many eras, beside the faults")
 	flag.IntVar(&o.seats, "seats", 0, "without --dir: change a seat after every two episodes, first in this `way` of three")
 	flag.IntVar(&o.wallets, "wallets", 0, "without --dir: begin a new wallet before every two episodes, first in this `way` of three")
@@ -108,6 +111,11 @@ func main() {
 		fmt.Fprintln(os.Stderr, "give --treasuries from 3 to 1000, and not with --dir, --absence, --copies or --upgrade-from")
 		os.Exit(2)
 	}
+	otherFaults := o.dir != "" || o.upgradeFrom != "" || o.liars || o.copies || o.disks || o.absence > 0 || o.logFlips+o.eras+o.seats+o.wallets > 0
+	if o.screening && (otherFaults || o.treasuries < 4) || o.bitcoin && (otherFaults || o.treasuries > 0) {
+		fmt.Fprintln(os.Stderr, "give --screening only with four --treasuries or more and the usual faults, and --bitcoin with no other load or faults")
+		os.Exit(2)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	v, err := check(ctx, o)
 	stop()
@@ -133,6 +141,8 @@ func check(ctx context.Context, o options) (*verdict, error) {
 	switch {
 	case o.dir != "":
 		runErr = run(ctx, o, nil)
+	case o.program != "" && o.bitcoin:
+		runErr = runOnBitcoin(ctx, o)
 	case o.program != "":
 		runErr = runLocal(ctx, o)
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// An order is an item of a batch: a withdrawal, a cancel, an approval or a rejection.
+// An order is an item of a batch: a withdrawal, a cancel, an approval, a rejection, a release or a bump.
 type order struct {
 	Treasury int    `json:"treasury"`
 	ID       string `json:"id"`
@@ -20,6 +20,13 @@ type order struct {
 	Approve  string `json:"approve,omitempty"`
 	Reject   string `json:"reject,omitempty"`
 	Reason   string `json:"reason,omitempty"`
+	Release  bool   `json:"release,omitempty"`
+	Bump     int64  `json:"bump,omitempty"`
+}
+
+func batchOf(orders []order) []byte {
+	body, _ := json.Marshal(map[string]any{"withdrawals": orders}) // these types always marshal
+	return body
 }
 
 // offerOrders starts new batches at the run's rate, whatever became of earlier ones.
@@ -179,11 +186,11 @@ func (t *tenants) payOne(ctx context.Context) {
 // send submits orders at the first one's path, or looks them up, and records the answer.
 func (t *tenants) send(ctx context.Context, kind, key string, orders []order) []result {
 	e := entry{Kind: kind, Signer: t.anySigner(), Key: key, Orders: orders}
-	var body []byte // these types always marshal
+	var body []byte
 	var sealed *seal
 	var a *api
-	if kind == kindOrders {
-		body, _ = json.Marshal(map[string]any{"withdrawals": orders})
+	if kind != kindLookup {
+		body = batchOf(orders)
 		a, e.Path = t.as(key, orders[0].Treasury), "withdrawals?receipts=true"
 		sealed = a.sign(t.keys[key], "withdrawals", body)
 	} else {
@@ -191,7 +198,7 @@ func (t *tenants) send(ctx context.Context, kind, key string, orders []order) []
 		for _, o := range orders {
 			ids, treasuries = append(ids, o.ID), append(treasuries, o.Treasury)
 		}
-		body, _ = json.Marshal(map[string]any{"ids": ids, "treasuries": treasuries})
+		body, _ = json.Marshal(map[string]any{"ids": ids, "treasuries": treasuries}) // these types always marshal
 		a, e.Path = t.as(key, everyTreasury), fmt.Sprint("status?receipts=", rand.IntN(4) == 0)
 	}
 	e.Call = t.rec.now()

@@ -70,6 +70,20 @@ const (
 	kindCoins     = "coins"     // all the ledger's Deposits
 	kindBooks     = "books"     // a page of all a treasury's rows or deposits, at the end
 
+	// These are in runs with screening.
+	kindScreened  = "screened"   // a page of that list, under load
+	kindRelease   = "release"    // one, under Key
+	kindReturn    = "return"     // five operators' commands for the coin and address in Orders; Note says how any failed
+	kindFrozenSum = "frozen-sum" // a treasury's balance at the end
+
+	// These are in runs on Bitcoin.
+	kindOffered     = "offered" // a customer's transaction with Deposits, in place of the txid in Note
+	kindBlocks      = "blocks"  // the chain keeps its first After blocks, and gains Blocks
+	kindUnconfirmed = "unconfirmed"
+	kindShown       = "shown" // from when the chain stood still, until Signer listed it with the txid in Path as dropped
+	kindBump        = "bump"
+	kindCalmBump    = "calm-bump" // one that nothing can keep from making its payment's only child
+
 	// These follow the end of a local run.
 	kindHeld     = "held"     // all that is shown of Items, whose key was removed in a pause
 	kindReleased = "released" // and once it is listed again
@@ -119,6 +133,9 @@ type entry struct {
 	Orders []order `json:"orders,omitempty"`
 	Sheet  *sheet  `json:"sheet,omitempty"`
 
+	Blocks      [][]string   `json:"blocks,omitempty"` // their txids
+	Unconfirmed *unconfirmed `json:"unconfirmed,omitempty"`
+
 	Identity  []byte     `json:"identity,omitempty"`
 	Home      []byte     `json:"home,omitempty"`
 	Addresses [][]string `json:"addresses,omitempty"`
@@ -155,6 +172,8 @@ type header struct {
 	Upgrades    bool   `json:"upgrades,omitempty"` // the group begins with 0.4.0 or earlier
 
 	Addresses [][]string `json:"addresses,omitempty"` // by treasury and index, in a run with many
+	Screening bool       `json:"screening,omitempty"`
+	Bitcoin   bool       `json:"bitcoin,omitempty"`
 
 	Liars         int `json:"liars,omitempty"`          // the last so many members, whom the clients leave out
 	VectorSigners int `json:"vector_signers,omitempty"` // the first so many were told to use vector signing

@@ -35,7 +35,10 @@ type sighting struct {
 	kind   uint8 // 1 + its place in sightingKinds; 0: there was none
 }
 
-var sightingKinds = []string{kindSubmit, kindStatus, kindList, kindEvents, kindConfirmations, kindHearsay, kindCommand, kindOrders, kindLookup, kindAllEvents}
+var sightingKinds = []string{
+	kindSubmit, kindStatus, kindList, kindEvents, kindConfirmations, kindHearsay, kindCommand, kindOrders, kindLookup, kindAllEvents,
+	kindBooks, kindScreened, kindRelease, kindUnconfirmed, kindBump, kindCalmBump,
+}
 
 func sight(e *entry, at time.Duration) sighting {
 	return sighting{at, int8(e.Signer), uint8(1 + slices.Index(sightingKinds, e.Kind))}

@@ -44,41 +44,53 @@ type session struct {
 	unlimited sync.Mutex   // keeps a refill's request from a volume limit, which would leave its money behind
 }
 
-// run loads the fleet in o.dir and writes the record. If the fleet is the cluster c, it gets faults.
-func run(ctx context.Context, o options, c *cluster) (err error) {
+// newSession reads the fleet in o.dir, and returns what that settles of the record's header.
+func newSession(ctx context.Context, o options) (*session, header, error) {
 	g, err := readGroup(o.dir, o.treasury)
 	if err != nil {
-		return err
+		return nil, header{}, err
 	}
 	fingerprint, err := g.fingerprint(ctx, o.program)
 	if err != nil {
-		return err
+		return nil, header{}, err
 	}
 	g.setAudience(fingerprint)
 	if o.liars { // one signer's word counts only if it is honest
 		g.signers = g.signers[:honest]
-		if err := c.serveLies(o.seed, g.listed.Name); err != nil {
-			return err
-		}
 	}
-	s := &session{options: o, api: newAPI(g), ledger: newLedger(g), tag: runTag(rand.Uint32()), slots: newSlots(len(g.signers))}
-	s.cuts = o.upgradeFrom != "" && quorate(ctx, o.upgradeFrom, "statement", "--help") != nil
-	opening, err := s.prepare(ctx)
+	s := &session{options: o, api: newAPI(g), tag: runTag(rand.Uint32()), slots: newSlots(len(g.signers))}
+	if !o.bitcoin {
+		s.ledger = newLedger(g)
+	}
+	return s, header{
+		Version: recordVersion, Tag: s.tag, Script: g.script, Threshold: g.threshold, Address: g.address, Members: g.members, Requester: g.listed,
+		Fingerprint: fingerprint, VectorSigners: o.vectorSigners, Liars: len(g.members) - len(g.signers), Screening: o.screening, Bitcoin: o.bitcoin,
+	}, nil
+}
+
+// run loads the fleet in o.dir and writes the record. If the fleet is the cluster c, it gets faults.
+func run(ctx context.Context, o options, c *cluster) (err error) {
+	s, h, err := newSession(ctx, o)
 	if err != nil {
 		return err
 	}
-	var addresses [][]string
+	if o.liars {
+		if err := c.serveLies(o.seed, h.Requester.Name); err != nil {
+			return err
+		}
+	}
+	s.cuts = o.upgradeFrom != "" && quorate(ctx, o.upgradeFrom, "statement", "--help") != nil
+	if h.Opening, err = s.prepare(ctx); err != nil {
+		return err
+	}
 	if o.treasuries > 0 {
 		if s.tenants, err = newTenants(ctx, s, c); err != nil {
 			return err
 		}
-		addresses = s.tenants.addresses[0]
+		h.Addresses = s.tenants.addresses[0]
 	}
-	s.rec, err = newRecorder(filepath.Join(o.out, recordFile), header{
-		Version: recordVersion, Start: time.Now(), Tag: s.tag, Script: g.script, Threshold: g.threshold,
-		Opening: opening, Cursor: s.startCursor, Address: g.address, Members: g.members, Requester: g.listed, Addresses: addresses,
-		Fingerprint: fingerprint, Upgrades: s.cuts, VectorSigners: o.vectorSigners, Liars: len(g.members) - len(g.signers),
-	})
+	h.Start, h.Cursor, h.Upgrades = time.Now(), s.startCursor, s.cuts
+	s.rec, err = newRecorder(filepath.Join(o.out, recordFile), h)
 	if err != nil {
 		return err
 	}

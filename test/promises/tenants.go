@@ -44,10 +44,11 @@ func shares(treasury int) bool   { return treasury%3 == 2 }
 // tenants are the clients and operators of a run with many treasuries.
 type tenants struct {
 	*session
-	keys     map[string]ed25519.PrivateKey
-	serial   atomic.Int64
-	streamed atomic.Uint64  // the cursor of the stream of all treasuries' events
-	work     sync.WaitGroup // all that must end before the books are read
+	keys       map[string]ed25519.PrivateKey
+	serial     atomic.Int64
+	streamed   atomic.Uint64  // the cursor of the stream of all treasuries' events
+	lastCredit atomic.Int64   // the amount of the latest deposit in it
+	work       sync.WaitGroup // all that must end before the books are read
 
 	mu        sync.Mutex
 	finished  []entry      // each batch's Key and Orders
@@ -89,7 +90,7 @@ func newTenants(ctx context.Context, s *session, c *cluster) (*tenants, error) {
 	if err = errors.Join(err, o.command(o.quorum(), "rules", "propose", files[0]), o.command(o.quorum(), append([]string{"treasury", "create"}, files[1:]...)...)); err != nil {
 		return nil, err
 	}
-	addresses, err := t.derive(ctx)
+	addresses, err := t.derive(ctx, allAddresses)
 	if err != nil {
 		return nil, err
 	}
@@ -100,15 +101,20 @@ func newTenants(ctx context.Context, s *session, c *cluster) (*tenants, error) {
 		if err := t.mint(ctx, deposit{Address: addresses[treasury][0], Amount: refillAmount / int64(coins)}, coins); err != nil {
 			return nil, err
 		}
+		if t.screening && screens(treasury) {
+			if err := t.releaseFunding(ctx, treasury, coins); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return t, nil
 }
 
-// derive returns the present wallet's addresses, by treasury and index.
-func (t *tenants) derive(ctx context.Context) ([][]string, error) {
+// derive returns the present wallet's addresses, by treasury and index, up to the last one.
+func (t *tenants) derive(ctx context.Context, last int) ([][]string, error) {
 	addresses := make([][]string, t.treasuries)
 	for treasury := range addresses {
-		derived, err := commandLines[deposit](ctx, t.session, fmt.Sprint(treasury), "address", "0", "--count", fmt.Sprint(allAddresses+1))
+		derived, err := commandLines[deposit](ctx, t.session, fmt.Sprint(treasury), "address", "0", "--count", fmt.Sprint(last+1))
 		if err != nil {
 			return nil, err
 		}
@@ -123,6 +129,9 @@ func (t *tenants) policy(treasury, addresses int) string {
 	text := fmt.Sprintf("version = 1\naddresses = %d\nreview_above = %d\n", addresses, reviewAbove)
 	list := func(role, name string) {
 		text += fmt.Sprintf("[[%s]]\nname = %q\nkey = \"%x\"\n", role, name, t.keys[name].Public())
+	}
+	if t.screening && screens(treasury) {
+		text += "screen_deposits = true\n"
 	}
 	if shares(treasury) {
 		text += "share_up_to = 5\nshare_wait = \"300ms\"\n"
@@ -182,10 +191,20 @@ func (t *tenants) load(ctx context.Context, c *cluster) error {
 	t.work.Go(func() { t.offerDeposits(ctx) })
 	t.work.Go(func() { t.pauseOne(ctx) })
 	t.work.Go(func() { t.raiseAddresses(ctx) })
+	for treasury := range t.treasuries {
+		if t.screening && screens(treasury) {
+			t.work.Go(func() { t.screen(ctx, treasury) })
+		}
+	}
 	if err := newFaults(ctx, t.session, c).inject(); err != nil {
 		return err
 	}
 	t.work.Wait()
+	if t.screening {
+		if err := t.returnInCalm(ctx); err != nil {
+			return err
+		}
+	}
 	return t.closeBooks(ctx)
 }
 

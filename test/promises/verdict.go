@@ -54,6 +54,11 @@ const (
 	withoutRoom     rule = "api/recorded-without-room"
 	tooShort        rule = "api/transaction-too-short"
 
+	wrongScreened    rule = "api/wrong-screened-deposits"
+	wrongUnconfirmed rule = "api/wrong-unconfirmed"
+	creditedEarly    rule = "api/credited-early"
+	wrongBump        rule = "api/wrong-bump"
+
 	noReceipt          rule = "receipts/missing"
 	badReceipt         rule = "receipts/invalid"
 	wrongConfirmations rule = "receipts/wrong-confirmations"
@@ -70,6 +75,9 @@ const (
 	oldChange    rule = "rules/change-in-an-old-wallet"
 	wrongClosure rule = "rules/closed-wallet"
 	wrongHold    rule = "rules/removed-key-not-held"
+	wrongRelease rule = "rules/wrong-release"
+	wrongReturn  rule = "rules/wrong-return"
+	frozenSpent  rule = "rules/frozen-coin-spent"
 
 	falseAlarm   rule = "health/false-alarm"
 	unblamed     rule = "health/idler-not-named"

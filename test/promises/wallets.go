@@ -98,7 +98,7 @@ func (f *faults) withWalletChanges(deck []episode) (dealt []episode) {
 
 // addWallet has the load pay a new wallet's addresses too.
 func (t *tenants) addWallet(ctx context.Context, wallet int) error {
-	addresses, err := t.derive(ctx)
+	addresses, err := t.derive(ctx, allAddresses)
 	if err != nil {
 		return err
 	}

@@ -52,6 +52,9 @@ func (s *session) every(ctx context.Context, d time.Duration, f func()) {
 // watchNodes reads the signers' health and the ledger's position.
 func (s *session) watchNodes(ctx context.Context) {
 	s.every(ctx, 20*time.Millisecond, func() { s.start(kindHealth, func(signer int) { s.askHealth(ctx, signer) }) })
+	if s.bitcoin { // the miner records each position
+		return
+	}
 	s.every(ctx, 10*time.Millisecond, func() {
 		call := s.rec.now()
 		if t, err := s.ledger.totals(ctx); err == nil {
