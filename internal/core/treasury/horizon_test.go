@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -107,7 +108,7 @@ func TestThePlanKnowsOldIDsWithoutTheirRecords(t *testing.T) {
 }
 
 func TestOpenRequestsOutliveTheHorizon(t *testing.T) {
-	whereRequestsWait(t, func(t *testing.T, found founder) {
+	underEveryPlan(t, func(t *testing.T, found founder) {
 		w := found(&forgetful{KV: memstore.New().State}, treasurytest.Coins(1, 1e8))
 		setPolicy(w, func(p *charter.Policy) { p.MaxAmount = 1e8 }) // on Bitcoin, a lack of funds would leave no record
 		shorten(t, w)
@@ -130,7 +131,7 @@ func TestOpenRequestsOutliveTheHorizon(t *testing.T) {
 		}
 		_, err := w.Request(open + 1)
 		require.ErrorIs(t, err, errGone)
-	})
+	}, sharedBy(7, 5*time.Second))
 }
 
 func TestAnIDThatCollidesWithAnOldOneInTheIndexIsPaid(t *testing.T) {

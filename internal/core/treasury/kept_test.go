@@ -3,6 +3,7 @@ package treasury_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
@@ -26,7 +27,7 @@ func (k *keeper) Keep(ops []store.Op) error {
 
 // The coins are few, so that requests get their templates long after their records were flushed.
 func TestAFlushedPageNeverChanges(t *testing.T) {
-	whereRequestsWait(t, func(t *testing.T, found founder) {
+	underEveryPlan(t, func(t *testing.T, found founder) {
 		kv := &keeper{KV: memstore.New().State}
 		w, load := found(kv, treasurytest.Coins(2, 1e11)), treasurytest.NewLoad(1)
 		waited := false
@@ -36,7 +37,7 @@ func TestAFlushedPageNeverChanges(t *testing.T) {
 			w.Foresee(w.Epoch+1, in)
 			w.Run(in)
 			check(w.Flush(nil))
-			waited = waited || w.Waiting() > 0
+			waited = waited || w.Overview().Waiting > 0
 		}
 		if !waited {
 			t.Error("no request had to wait")
@@ -46,5 +47,5 @@ func TestAFlushedPageNeverChanges(t *testing.T) {
 				t.Fatalf("page %d of %d has changed", i, len(kv.pages))
 			}
 		}
-	})
+	}, sharedBy(500, time.Second))
 }

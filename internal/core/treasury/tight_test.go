@@ -43,7 +43,7 @@ func claimAll(t *testing.T, found founder, rate, reserve bitcoin.Amount) *treasu
 }
 
 func TestATightBacklogThatIsHeldIsReleasedWhole(t *testing.T) {
-	whereRequestsWait(t, func(t *testing.T, found founder) {
+	underEveryPlan(t, func(t *testing.T, found founder) {
 		w := claimAll(t, found, 2, 712)
 		decide(w, charter.Pause)
 		listKeys(w, spare)
@@ -57,7 +57,7 @@ func TestATightBacklogThatIsHeldIsReleasedWhole(t *testing.T) {
 }
 
 func TestATightBacklogFollowsALowerLimitOnTheFeeRate(t *testing.T) {
-	whereRequestsWait(t, func(t *testing.T, found founder) {
+	underEveryPlan(t, func(t *testing.T, found founder) {
 		w := claimAll(t, found, 100, 35_500)
 		setPolicy(w, func(p *charter.Policy) { p.MaxFeeRate = 99 })
 		w.Step()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
@@ -40,6 +41,21 @@ func whereRequestsWait(t *testing.T, test func(*testing.T, founder)) {
 		})
 	})
 	t.Run("on Bitcoin", func(t *testing.T) { test(t, treasurytest.OnBitcoin) })
+}
+
+// underEveryPlan adds the newest plan on the simulated ledger. Something else must keep the requests waiting there, such as the edits.
+func underEveryPlan(t *testing.T, test func(*testing.T, founder), edits ...func(*charter.Charter)) {
+	whereRequestsWait(t, test)
+	t.Run("on the simulated ledger", func(t *testing.T) {
+		test(t, func(kv store.KV, coins iter.Seq[bitcoin.Amount]) *treasurytest.World {
+			return treasurytest.New(kv, coins, append(edits, latestPlan)...)
+		})
+	})
+}
+
+// sharedBy has requests wait for a transaction until there are so many, or for a time.
+func sharedBy(count int, wait time.Duration) func(*charter.Charter) {
+	return func(c *charter.Charter) { c.Policy.ShareUpTo, c.Policy.ShareWait = count, wait }
 }
 
 // ask runs an epoch with one withdrawal.

@@ -19,16 +19,33 @@ import (
 	"quorate/internal/lab/knownbug"
 )
 
+// sendOneTooMany runs an epoch with one request more than may wait, and returns that one's id.
+func sendOneTooMany(w *treasurytest.World) string {
+	for i := range treasury.MaxWaiting + 1 {
+		w.Withdraw(strconv.Itoa(i), 5000)
+	}
+	in := w.Next()
+	in[0].Answer = false
+	w.Run(in)
+	return strconv.Itoa(treasury.MaxWaiting)
+}
+
+// There the epoch that fills the line also pays some of it, so the line is never full for a second look.
+func TestOnTheSimulatedLedgerAnEpochAdmitsNoMoreThanMayWait(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e12), latestPlan)
+	last := sendOneTooMany(w)
+	if w.Requests() != treasury.MaxWaiting {
+		t.Fatalf("%d requests are recorded", w.Requests())
+	}
+	if a := ask(w, last, 5000); code(a) != "" || a.Retry {
+		t.Errorf("once some are paid: %+v", a)
+	}
+}
+
 func TestPastTheMostThatMayWaitAnIDIsLeftOpen(t *testing.T) {
 	whereRequestsWait(t, func(t *testing.T, found founder) {
 		w := found(memstore.New().State, treasurytest.Coins(1, 1e12))
-		for i := range treasury.MaxWaiting + 1 {
-			w.Withdraw(strconv.Itoa(i), 5000)
-		}
-		in := w.Next()
-		in[0].Answer = false
-		w.Run(in)
-		last := strconv.Itoa(treasury.MaxWaiting)
+		last := sendOneTooMany(w)
 		if a := ask(w, last, 5000); !undecided(a) || w.Requests() != treasury.MaxWaiting || !ask(w, "0", 5000).Retry {
 			t.Fatalf("with %d requests: %+v", w.Requests(), a)
 		}
