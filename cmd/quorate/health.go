@@ -42,7 +42,9 @@ the group's at its latest epoch, and stands still while it is idle.`,
 			reports := askHealth(ctx, s)
 			refusal := refusalOf(s.Charter(), reports)
 			switch over := !*wait || ctx.Err() != nil || time.Now().After(deadline); {
-			case refusal != nil && (over || s.hasSpareKey):
+			case s.hasSpareKey && isUnknownKey(refusal):
+				return refusal
+			case over && refusal != nil && !slices.ContainsFunc(reports, healthReport.told):
 				return refusal
 			case over || s.verdict(reports) == nil:
 				return printHealth(s, reports)
