@@ -6,6 +6,6 @@
 
 **Cause.** A copy [keeps its state while honest peers are only late](even-upkeep.md). It did so too when they had answered that the state was gone, and waited out its time limit.
 
-**Fix.** It begins again as soon as no peer holds the state, and three have said that they dropped it. Two liars alone can't bring that about.
+**Fix.** It begins again as soon as no peer holds the state, and three have said that they dropped it. Two liars alone can't bring that about. The tester's case then stopped payments for 5.7 s, in one run.
 
 **Test.** `TestAStateThatHonestPeersHaveDroppedIsGivenUpAtOnce`.
