@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"time"
 
 	"quorate/internal/core/request"
@@ -66,7 +67,7 @@ func (c *Client) decideAll(ctx context.Context, ids []string, text *request.Body
 	words, err := c.believe(ctx, len(ids), func(ctx context.Context, e *endpoint) ([]word, error) {
 		got, err := fetch[wire.Results](ctx, e.at(c.treasury), m.message)
 		if err == nil {
-			err = fit(got.Results, calls)
+			err = fitDecisions(got.Results, calls)
 		}
 		if err != nil {
 			return nil, err
@@ -77,6 +78,25 @@ func (c *Client) decideAll(ctx context.Context, ids []string, text *request.Body
 		return c.unanswered(ids), mayYetCount(err)
 	}
 	return words, nil
+}
+
+// fitDecisions is [fit] for items that need different roles. That the key lacks one is about the whole batch only if all say so.
+func fitDecisions(results []Result, calls []*call) error {
+	if len(results) != len(calls) {
+		return errMisfit
+	}
+	unlisted, all := error(nil), true
+	for i := range calls {
+		err := fit(results[i:i+1], calls[i:i+1])
+		if errors.Is(err, errMisfit) {
+			return err
+		}
+		unlisted, all = err, all && err != nil
+	}
+	if all {
+		return unlisted
+	}
+	return nil
 }
 
 func (c *Client) unanswered(ids []string) []word {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
@@ -48,7 +49,7 @@ func (d decision) reviews() bool { return d.Verdict != Cancelling }
 
 // DecideTogether cancels, approves or rejects several requests, and returns an outcome for each. The group takes them in the
 // order given, and up to 1,000 cancels at one moment. Use it for a list: the end of one request can let those behind it be
-// paid, before a later call could cancel them. More cancels than that go newest first.
+// paid, before a later call could cancel them. More cancels than that go in an order in which, as a rule, none frees another.
 func (c *Client) DecideTogether(ctx context.Context, list []Decision) []Decided {
 	outcomes, open := make([]Decided, len(list)), make([]decision, len(list))
 	for i := range list {
@@ -58,14 +59,7 @@ func (c *Client) DecideTogether(ctx context.Context, list []Decision) []Decided 
 	open = slices.DeleteFunc(open, decision.failed)
 	c.checkReviews(ctx, open)
 	open = slices.DeleteFunc(open, decision.failed)
-	for len(open) > 0 {
-		run := open
-		if n := slices.IndexFunc(open, func(d decision) bool { return d.reviews() != open[0].reviews() }); n > 0 {
-			run = open[:n] // a key that has only one of the roles gets an error for the whole batch
-		}
-		c.decideRun(ctx, run)
-		open = open[len(run):]
-	}
+	c.decideRun(ctx, open)
 	return outcomes
 }
 
@@ -158,11 +152,11 @@ func (c *Client) lookUpDecided(ctx context.Context, list []decision) (found []wo
 	return found, nil
 }
 
-// decideRun sends cancels or reviews in as few batches as can be, each once the one before is answered.
+// decideRun sends decisions in as few batches as can be, each once the one before is answered.
 func (c *Client) decideRun(ctx context.Context, run []decision) {
 	var err error
-	if _, n, _ := fillBatch(run); n < len(run) && !run[0].reviews() {
-		err = c.sortNewestFirst(ctx, run)
+	if _, n, _ := fillBatch(run); n < len(run) && !slices.ContainsFunc(run, decision.reviews) {
+		err = c.sortCancels(ctx, run)
 	}
 	for len(run) > 0 {
 		text, n, whose := fillBatch(run)
@@ -183,17 +177,21 @@ func (c *Client) decideRun(ctx context.Context, run []decision) {
 	}
 }
 
-// sortNewestFirst orders cancels so that none frees a request whose own cancel is still to come.
-func (c *Client) sortNewestFirst(ctx context.Context, cancels []decision) error {
+// sortCancels orders cancels so that none frees a request whose own cancel is still to come. A held request that others wait
+// behind lacks room that they have, so the smallest go first. One that is not held has room set aside, so those go last.
+func (c *Client) sortCancels(ctx context.Context, cancels []decision) error {
 	if c.treasury == All {
 		return errWhichTreasury
 	}
 	found, err := c.lookUpDecided(ctx, cancels)
-	numbers := map[string]uint64{}
+	places := map[string]int64{}
 	for _, w := range found {
-		numbers[w.id] = w.number
+		places[w.id] = w.amount
+		if w.status == Received && !strings.HasPrefix(w.waiting, request.HeldPrefix) {
+			places[w.id] += int64(bitcoin.MaxAmount)
+		}
 	}
-	slices.SortStableFunc(cancels, func(a, b decision) int { return cmp.Compare(numbers[b.ID], numbers[a.ID]) })
+	slices.SortStableFunc(cancels, func(a, b decision) int { return cmp.Compare(places[a.ID], places[b.ID]) })
 	return err
 }
 

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,24 +86,46 @@ func TestAListOfCancelsIsOneBatchAndEachHasItsOwnOutcome(t *testing.T) {
 	})
 }
 
-func TestMoreCancelsThanABatchTakesGoNewestFirst(t *testing.T) {
+// The large one comes last, and is held first.
+func TestMoreCancelsThanABatchTakesFreeNoneOfTheirOwn(t *testing.T) {
 	calmly(t, nil, func(w *world) {
-		w.review()
-		w.submit(withdrawal("first", 20_000), withdrawal("last", 20_000))
-		ids := []string{"first"}
-		for i := range request.MaxBatch {
-			ids = append(ids, fmt.Sprint(i))
+		p := w.group.Charter().Policy
+		p.ReviewAbove, p.Approvals, p.VolumeLimit, p.VolumeWindow = 2000, 1, 500_000, time.Hour
+		w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &p})
+		all := []Withdrawal{withdrawal("earlier", 150_000), withdrawal("large", 400_000)}
+		for i := range request.MaxBatch + 10 {
+			all = append(all, withdrawal(fmt.Sprint(i), 3000))
 		}
-		ids = append(ids, "last")
-		g := w.noteBatches()
-		for i, d := range w.connect(Config{Key: w.group.Secrets.Requester}).DecideTogether(w.Context(), cancels(ids...)) {
-			if d.ID != ids[i] || d.Status != Refused || d.Err != nil {
-				w.Fatalf("%s has %+v", ids[i], d)
+		for _, part := range [][]Withdrawal{all[2:500], all[500:], all[:2]} {
+			w.submit(part...)
+		}
+		var approvals []Decision
+		var ids []string
+		for _, asked := range all {
+			approvals, ids = append(approvals, Decision{Verdict: Approving, Withdrawal: asked, Requester: chartertest.RequesterName}), append(ids, asked.ID)
+		}
+		w.connect(Config{Key: w.group.Secrets.Keys[0].Identity}).DecideTogether(w.Context(), approvals)
+		require.EqualValues(w.T, len(ids)-1, w.summary().HeldRequests)
+		for i, d := range w.connect(Config{Key: w.group.Secrets.Requester}).DecideTogether(w.Context(), cancels(ids[1:]...)) {
+			if d.ID != ids[1+i] || d.Status != Refused || d.Err != nil {
+				w.Fatalf("%s has %+v", ids[1+i], d)
 			}
 		}
-		batches := g.ordered()
-		require.Len(w.T, batches, 2)
-		require.Equal(w.T, []string{"last", "first"}, batches[0][:2])
+	})
+}
+
+func TestADecisionThatTheKeyMayNotMakeHidesNoOther(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		p, ann := w.group.Charter().Policy, chartertest.Key("ann")
+		p.ReviewAbove, p.Delay, p.Approvers = 10_000, time.Hour, []charter.Approver{{Name: "ann", Key: ann.Public().(ed25519.PublicKey)}}
+		w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &p})
+		w.submit(withdrawal("a", 20_000), withdrawal("b", 20_000))
+		got := w.connect(Config{Key: ann}).DecideTogether(w.Context(), []Decision{
+			{Verdict: Rejecting, Withdrawal: withdrawal("a", 20_000), Requester: chartertest.RequesterName, Reason: "no"},
+			{Verdict: Approving, Withdrawal: withdrawal("b", 20_000), Requester: chartertest.RequesterName},
+		})
+		require.Equal(w.T, "a refused", outcomesOf(got[:1]))
+		require.ErrorContains(w.T, got[1].Err, "may still count if the policy changes (key_not_listed)")
 	})
 }
 

@@ -52,6 +52,9 @@ func checkAmount(amount, dust bitcoin.Amount) *Error {
 	return nil
 }
 
+// HeldPrefix begins the reason why a held request waits.
+const HeldPrefix = "it is held: "
+
 // Body builds the text that [ParseFor] reads. The zero value is empty.
 type Body struct {
 	RetryIfShort bool // see [Batch]

@@ -9,7 +9,7 @@ import (
 
 const (
 	// HeldPrefix begins the reason why a held request waits.
-	HeldPrefix = "it is held: "
+	HeldPrefix = request.HeldPrefix
 	// ReturningPrefix begins that of one which will be paid with no further change of the rules.
 	ReturningPrefix = HeldPrefix + "the policy allows it, and it will be paid "
 	// HeldForEver is that of one which a closed group has given up.
