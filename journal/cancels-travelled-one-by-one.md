@@ -14,6 +14,6 @@
 | A batch for each requester's reviews | A list in the order of age mixes requesters, and would take a round trip for each row. So a batch may mix them, and a receipt counts only under the name that its id has in that batch. |
 | Bumps in the batch too | Not done. Their order changes nothing, and a rush of them answers `undecided`. |
 
-**What a second tester then found.** Long lists first went newest first. But a request's place in line is from when it passed its review, so a large one that came last could be ahead of all: 301 of 1,301 were paid. No answer names the place. Amounts do as well, since a request that others wait behind lacks room that they have. And one item's `key_not_listed` was taken for the whole batch's, which hid a rejection that had counted.
+**What a second tester then found.** Long lists first went newest first. But a request's place in line is from when it passed its review, so a large one that came last could be ahead of all: 301 of 1,301 were paid. No answer names the place. Amounts do as well, since a request that others wait behind lacks room that they have. And one item's `key_not_listed` was taken for the whole batch's, which hid a rejection that had counted. The gateway also still parted cancels that had withdrawals between them. It now sends a call's cancels first (`TestReplacingHeldRequestsInOneCallPaysNone`).
 
 **Tests.** `TestCancellingAListOfHeldRequestsPaysNone`, and all of `client/decisions_test.go`.

@@ -64,7 +64,7 @@ func TestAPauseHoldsUpNoCancelAndNoOtherTreasurysRows(t *testing.T) {
 }
 
 // The first claims the volume that is left, and the rest wait behind it.
-func TestCancellingAListOfHeldRequestsPaysNone(t *testing.T) {
+func holdBehindALargeOne(t *testing.T) (shop *running, held []string) {
 	w := newWorld(t)
 	p := w.group.Charter().Policy
 	p.VolumeLimit, p.VolumeWindow = 500_000, time.Hour
@@ -76,13 +76,28 @@ func TestCancellingAListOfHeldRequestsPaysNone(t *testing.T) {
 	for i, amount := range amounts {
 		id := fmt.Sprint("r", i)
 		items, approvals = append(items, item(id, amount)), append(approvals, item(id, amount, `,"approve":"exchange"`))
-		ids = append(ids, `"`+id+`"`)
+		ids = append(ids, id)
 	}
-	all := func(outcome string, n int) string { return strings.TrimSpace(strings.Repeat(outcome+" ", n)) }
-	shop.pay("withdrawals", all("pending", len(items)), items...)
+	shop.pay("withdrawals", times(len(items), "pending"), items...)
 	ask[wire.Results](w.start(0), 200, "POST", "withdrawals", `{"withdrawals":[`+strings.Join(approvals, ",")+`]}`)
 	require.EqualValues(t, len(ids)-1, get[client.Balance](shop, "balance").HeldRequests, "the approvals kept their order")
+	return shop, ids[1:]
+}
 
-	results := ask[wire.Results](shop, 200, "POST", "cancel", `{"ids":[`+strings.Join(ids[1:], ",")+`]}`).Results
-	require.Equal(t, all("refused:cancelled", len(ids)-1), outcomes(results))
+func times(n int, outcome string) string { return strings.TrimSpace(strings.Repeat(outcome+" ", n)) }
+
+func TestCancellingAListOfHeldRequestsPaysNone(t *testing.T) {
+	shop, held := holdBehindALargeOne(t)
+	results := ask[wire.Results](shop, 200, "POST", "cancel", `{"ids":["`+strings.Join(held, `","`)+`"]}`).Results
+	require.Equal(t, times(len(held), "refused:cancelled"), outcomes(results))
+}
+
+func TestReplacingHeldRequestsInOneCallPaysNone(t *testing.T) {
+	shop, held := holdBehindALargeOne(t)
+	var items []string
+	for _, id := range held {
+		items = append(items, `{"id":"`+id+`","cancel":true}`, item(id+"-again", 3000))
+	}
+	items = append(items, item("new", 3000), `{"id":"new","cancel":true}`)
+	shop.pay("withdrawals", times(len(held), "refused:cancelled pending")+" pending refused:cancelled", items...)
 }

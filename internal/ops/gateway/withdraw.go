@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"quorate/client"
@@ -78,7 +79,7 @@ func (c *call) submit(items []request.Withdrawal, until client.Status) []client.
 		}})
 	}
 	for _, own := range rows {
-		open.Go(func() { c.submitInOrder(own, until) })
+		open.Go(func() { c.submitInOrder(cancelsFirst(own), until) })
 	}
 	open.Wait()
 	return results
@@ -88,6 +89,24 @@ func (c *call) submit(items []request.Withdrawal, until client.Status) []client.
 type row struct {
 	*request.Withdrawal
 	finish func(client.Result, error)
+}
+
+// cancelsFirst gathers a treasury's cancels in one stage, since the first could otherwise let the requests of the others be paid.
+// The cancel of an id that an earlier row names keeps its place.
+func cancelsFirst(rows []row) []row {
+	if !slices.ContainsFunc(rows, func(r row) bool { return r.Cancel }) {
+		return rows
+	}
+	var cancels, others []row
+	named := map[string]bool{}
+	for _, r := range rows {
+		if r.Cancel && !named[r.ID] {
+			cancels = append(cancels, r)
+			continue
+		}
+		others, named[r.ID] = append(others, r), true
+	}
+	return append(cancels, others...)
 }
 
 // submitInOrder sends one treasury's rows in stages, each once the group has judged the one before. Withdrawals also
