@@ -381,6 +381,8 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Fourteen failing seeds](fourteen-seeds.md)
 - [Two slow cases that had no test](late-looks-and-returns.md)
 - [Clients' records after the last fix](the-closing-check.md)
+- [The outside check of screening, returns, bumps and unconfirmed deposits](checking-screening-and-bumps.md)
+- [Checks that were loosened, read again](loosened-checks.md)
 - [The last outside check](the-last-outside-check.md)
 - [10,012 seeds after the last fix](the-last-ten-thousand-seeds.md)
 - [Seeds after plan 7](seeds-after-plan-7.md)

@@ -91,12 +91,24 @@ func TestALiarThatRepeatsAnUnrecordedBatchDoesNotSlowItsRequester(t *testing.T) 
 	knownbug.Expect(t, `a full batch took \S+ of simulated time \(<nil>\)`)
 	c := newReplays(t, 10*time.Millisecond, 5000, 1)
 	c.signTime = time.Second / 4000 // a quicker group has more room than one such batch takes
+	c.repeatUnrecorded()
+	c.wantFullBatchesPrompt(t)
+}
+
+func TestOneUnrecordedBatchDoesNotSlowItsRequesterInAQuickGroup(t *testing.T) {
+	t.Parallel()
+	c := newReplays(t, 10*time.Millisecond, 5000, 1)
+	c.repeatUnrecorded()
+	c.wantFullBatchesPrompt(t)
+}
+
+// repeatUnrecorded gives the liar only a full batch that records nothing.
+func (c *replays) repeatUnrecorded() {
 	var body request.Body
 	for i := range request.MaxBatch {
 		body.Add(fmt.Sprint("mistaken", i), "no address", 50_000)
 	}
 	c.old = []*request.Batch{c.signBody(c.group.Requester, body.Bytes())}
-	c.wantFullBatchesPrompt(t)
 }
 
 func (c *replays) wantFullBatchesPrompt(t *testing.T) {

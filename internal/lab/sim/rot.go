@@ -2,10 +2,12 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"hash/crc32"
 	"slices"
 	"time"
 
+	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
 )
 
@@ -134,11 +136,12 @@ func (w *world) scrubAll() {
 		if n.hasState = false; n.backup != nil {
 			n.backup = n.backup.Healed()
 		}
+		struck := n.badPages
 		n.badPages, n.badStatus = false, false
 		n.disk.Heal() // what is left is unused, or in a state that has diverged
 		if p := n.process; p != nil {
 			w.Reached["disk: segment mended"] += int(p.replica.Upkeep().Mended)
-			if t := p.replica.Treasury(); t != nil && t.Err() != nil {
+			if t := p.replica.Treasury(); struck && t != nil && errors.Is(t.Err(), store.ErrCorrupt) {
 				p.spoilt = true
 			}
 		}

@@ -30,5 +30,5 @@ func (w *world) waitError() time.Duration {
 // mayTie reports whether the honest signers can disagree on whether a window has passed. Setting a clock matters only under
 // an earlier plan, and a seat that changes counts as rebooted.
 func (w *world) mayTie() bool {
-	return w.waitError() > 0 || w.group.Committee.Era() > 0 || w.reboots() && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.starts > 1 })
+	return w.waitError() > 0 || w.group.Committee.HasRetired() || w.reboots() && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.starts > 1 })
 }
