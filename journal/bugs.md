@@ -53,6 +53,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 
 ## Books, control and the gateway
 
+- [The gateway called a rejected request merely cancelled](rejected-seemed-cancelled.md)
 - [The audit failed while an old wallet lacked holders](confirmed-coins-seemed-pending.md)
 - [Approved, and still unpaid](approved-and-still-unpaid.md)
 - [The last false answers](false-answers.md)
@@ -214,6 +215,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 
 ## Rules, keys and held requests
 
+- [Frozen deposits defeated the vote to close a wallet](frozen-deposits-defeated-a-closing.md)
 - [One signer's clock refused an approval for good](approval-by-one-clock.md)
 - [A backlog on few coins took a held request's claim](claim-and-cushion.md)
 - [Replays could crowd out a member's own pause](crowded-pause.md)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
 )
@@ -268,13 +269,25 @@ func (v *vote) cast(ctx context.Context, expires time.Time) error {
 	if err != nil || v.done || slices.Contains(pending.ApprovedBy, v.Committee().Card(approval.Member).Name) {
 		return err
 	}
+	return v.errUncounted(ctx)
+}
+
+// errUncounted says why an approval that the group has ordered is in none of its books.
+func (v *vote) errUncounted(ctx context.Context) error {
 	if v.change.Action == charter.Repeal && !v.now.Closing {
 		return errors.New("the cancel came too late: the era has ended, and its change has taken effect; see 'quorate members show'")
 	}
-	if v.change.Sealed() && v.now.Version == v.change.Version {
+	_, err := readPreview(ctx, v.session, v.change) // an objection may have arisen since the last look
+	if no, answered := errors.AsType[*client.Error](err); answered && no.Code == request.CodeInvalidApproval {
+		return fmt.Errorf("the approval did not count: %w", err)
+	}
+	switch {
+	case v.now.Version != v.change.Version:
+		return errors.New("the approval did not count: another change took effect first, or this one was voided once it had its votes; see 'quorate rules history'")
+	case v.change.Sealed():
 		return errors.New("the approval did not count: signers of release 0.6.0 can't screen deposits, or it is out of date by the group's clock")
 	}
-	return errors.New("the approval did not count: another change took effect first, it is out of date by the group's clock, " +
+	return errors.New("the approval did not count: the group objected to it for a moment, it is out of date by the group's clock, " +
 		"or it lists a key that once had another name; see 'quorate rules show'")
 }
 

@@ -22,8 +22,9 @@ func init() {
 		Long: `Vote to close an old wallet for good, with any before it. From then on no deposit to its addresses is credited, it needs
 no holders, and whoever spends its coins halts nobody. Have your back end show the present addresses long before.
 
-The vote is refused while a deposit is frozen there, or more is left there, or on its way, than --write-off names. See 'quorate members show'
-for what is left, and 'quorate wallet move' to move it. The others run this same command, or approve its digest.`,
+The vote is refused while more is left there, or on its way, than --write-off names. See 'quorate members show' for what is left, and
+'quorate wallet move' to move it. A frozen deposit counts too. It keeps the wallet open until it is sent back, or released and written off.
+The others run this same command, or approve its digest.`,
 		Annotations: map[string]string{wholeGroup: ""},
 	}
 	walletCmd.AddCommand(approvalCommand(cmd, chooseClosure(cmd)))

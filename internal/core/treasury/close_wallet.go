@@ -121,8 +121,11 @@ func (t *Treasury) objectionToClose(p *charter.Replacement) *request.Error {
 		return no("the group is still counting what its wallets hold; vote again shortly")
 	case t.charter.IsSuccessor() && !t.first().wasResumed():
 		return no("the predecessor's funds go to wallet 0, so that stays open until this group has been resumed with them")
-	case frozen > 0:
+	case frozen > 0 && !g.has(closingsAwaitFrozen):
 		return no("%d deposits are frozen in the wallets that would close, and none may be written off; release them or send them back first", frozen)
+	case frozen > 0 && left.Amount > p.WriteOff:
+		return no("%d satoshis in %d coins are left in the wallets that would close, and the vote writes off at most %d; %d deposits are frozen there, "+
+			"so release those or send them back, and move the rest first, or name a larger sum with --write-off", left.Amount, left.Coins, p.WriteOff, frozen)
 	case left.Amount > p.WriteOff:
 		return no("%d satoshis in %d coins are left in the wallets that would close, and the vote writes off at most %d; "+
 			"move them first, or name a larger sum with --write-off", left.Amount, left.Coins, p.WriteOff)

@@ -321,6 +321,40 @@ func TestATrickleOfDepositsCannotPutAClosingOff(t *testing.T) {
 	}
 }
 
+func TestATrickleOfFrozenDepositsCannotDefeatTheVote(t *testing.T) {
+	closing := func(writeOff bitcoin.Amount) charter.Change {
+		return amending(&charter.Replacement{Closes: charter.Closure{Below: 1}, WriteOff: writeOff})
+	}
+	for _, plan := range []int{7, 8} {
+		c := newCloser(t, plan, 1)
+		carryOut(c.World, c.screening())
+		var paid []bitcoin.Coin
+		trickle := func() { paid = append(paid, c.pay(bitcoin.Place{Index: 4}, 10_000)) }
+		trickle()
+		c.settle()
+		require.ErrorContains(t, c.Objection(closing(9999)), "frozen")
+		trickle()
+		carryOut(c.World, closing(1e6))
+		require.Equal(t, plan == 8, c.Closing().Voted)
+		if plan == 7 {
+			continue
+		}
+
+		require.False(t, c.closesWithin(30, trickle))
+		require.Equal(t, treasury.AwaitsScreening, c.closed().Awaits)
+		require.Zero(t, c.closed().WrittenOff)
+		frozen := paid[:c.Summary().FrozenCoins]
+		for _, coin := range frozen {
+			trickle()
+			releaseAs(c.World, "ann", coin)
+		}
+		require.True(t, c.closesWithin(30, trickle), c.closed().Awaits)
+		c.settle()
+		require.EqualValues(t, len(frozen)*10_000, c.closed().WrittenOff.Amount)
+		require.ElementsMatch(t, paid[len(frozen):], c.listed(false))
+	}
+}
+
 func TestWhatWasSetAsideIsReceivedAfterARepeal(t *testing.T) {
 	c := heldOpen(t, 8)
 	coin := c.pay(bitcoin.Place{Index: 4}, 7e6)

@@ -29,6 +29,7 @@ type closures struct {
 	stillOpen  map[uint64]uint64         // likewise: the last position that a plan has applied before the closing point
 	barred     map[string]bitcoin.Place  // by script: the closed wallets' addresses that were watched at their vote
 	unrecorded bool                      // some wallet has closed under a plan that keeps no records
+	attended   uint64                    // the last [treasury.Closing.Amended] that has awaited frozen deposits
 	highest    int                       // no vote has been to close this wallet, or a later one
 	writtenOff [mostTreasuries]bitcoin.Amount
 	lastTotal  bitcoin.Amount // that was written off by the end of the last closing
@@ -72,6 +73,37 @@ func (w *world) closure(below int, writeOff bitcoin.Amount) charter.Change {
 	w.closures.allowed[change.Version] = max(w.closures.allowed[change.Version], p.WriteOff)
 	w.closures.highest = max(w.closures.highest, below)
 	return change
+}
+
+func awaitsFrozen(t *treasury.Treasury) bool {
+	return t != nil && t.Overview().Closed.Awaits == treasury.AwaitsScreening
+}
+
+// attendToFrozen does what the manual says of a closing that frozen deposits hold up: the approver releases them, or the operators cancel it.
+func (w *world) attendToFrozen(c treasury.Closing) {
+	w.count("closures: awaited frozen deposits")
+	w.closures.attended = c.Amended
+	cancels := w.oneIn(3)
+	waits := func(p *process) bool {
+		return awaitsFrozen(p.replica.Treasury()) && p.replica.Treasury().Closing().Amended == c.Amended
+	}
+	var attend func()
+	attend = func() {
+		if w.closures.attended != c.Amended || !w.stormy && !slices.ContainsFunc(w.honestPlans(), waits) {
+			return
+		}
+		w.after(time.Second, attend)
+		switch {
+		case !slices.ContainsFunc(w.honestPlans(), waits):
+		case cancels:
+			w.putToOperators(w.repeal())
+		default:
+			w.releaseWhere(func(o *outsider) bool {
+				return w.ledger.places[o.Outpoint].Wallet() < c.Replaces.Closes.Below && !o.spent
+			})
+		}
+	}
+	w.after(w.between(time.Second, 5*time.Second), attend)
 }
 
 func isWriteOff(e treasury.Event) bool {

@@ -200,7 +200,7 @@ func TestAFrozenDepositKeepsItsWalletOpen(t *testing.T) {
 	c.rekey(0)
 	c.ledger.depositAt(bitcoin.Place{}, c.mint(1, 1e6, 2e6))
 	c.play(2 * time.Second)
-	require.ErrorContains(t, c.objection(c.closure(1, bitcoin.MaxAmount)), "2 deposits are frozen")
+	require.ErrorContains(t, c.objection(c.closure(1, 0)), "2 deposits are frozen")
 
 	c.voteToReturn(c.outsiders()[0])
 	c.sendReleases(0, screenerKey, c.outsiders()[1])

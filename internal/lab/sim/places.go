@@ -80,6 +80,8 @@ func (w *world) noteStillOpen(n *node) {
 	if t := n.process.replica.Treasury(); t != nil && slices.Contains(before, t.Overview().Closed.Awaits) {
 		vote := t.Closing().Amended - 1
 		w.closures.stillOpen[vote] = max(w.closures.stillOpen[vote], t.Position())
+	} else if w.closesWallets() && awaitsFrozen(t) && t.Closing().Amended > w.closures.attended {
+		w.attendToFrozen(t.Closing())
 	}
 }
 

@@ -122,9 +122,13 @@ func (w *world) voteToReturn(o *outsider) {
 
 // releaseClean has the approver release each deposit that is not tainted, and that it has not seen credited.
 func (w *world) releaseClean() {
+	w.releaseWhere(func(o *outsider) bool { return !w.screening.tainted[o.TxID] })
+}
+
+func (w *world) releaseWhere(wanted func(*outsider) bool) {
 	var due [mostTreasuries][]*outsider
 	for _, o := range w.outsiders() {
-		if !o.credited && !w.screening.tainted[o.TxID] && len(due[o.treasury]) < request.MaxBatch {
+		if !o.credited && wanted(o) && len(due[o.treasury]) < request.MaxBatch {
 			due[o.treasury] = append(due[o.treasury], o)
 		}
 	}
