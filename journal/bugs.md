@@ -129,6 +129,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [An output that the nodes called dust locked the funds](the-nodes-dust-limit.md)
 - [One request too many for the floor held up all](one-request-too-many.md)
 - [Sharers were held below the floor one by one](sharers-below-the-floor.md)
+- [Held sharers were released on trial](held-sharers-released-on-trial.md)
 - [A child's change was listed as a deposit](a-child-before-its-parent.md)
 - [A sweep or a return can't be sped up](change-in-a-sweep.md), which is still open
 

@@ -4,13 +4,13 @@
 
 **Cause.** A request could only join an open payment, and the first had to open one on its own bound. The review judged each alone too, and released requests never shared.
 
-**Fix.** Under `boundsPooled`, a request that misses the floor alone is tried with those of its requester in the same line, wherever they stand. If the coins at hand don't pay for all, half as many are tried. A review releases each request that could pay its own part of a shared transaction, and released requests share.
+**Fix.** Under `boundsPooled`, a request that misses the floor alone is tried with those of its requester in the same line, wherever they stand. If the coins at hand don't pay for all, half as many are tried. Released requests share too.
 
 | considered | why not |
 |---|---|
 | Let an open payment stand below the floor | Every caller of `pay` would have to undo it. |
 | Judge the joined bill in the review | A review sees one request at a time, over many epochs. |
 
-**Cost.** Requests that miss the floor even together are released and held again by each review, which follows a block or a fall of the floor. A new request pools with held ones only if it is waiting in the same line.
+**Cost.** Requests that miss the floor even together are held, and then [each needs its own bound](held-sharers-released-on-trial.md).
 
 **Tests.** `TestSharersPoolTheirBoundsAgainstTheFloor` under both plans, and `TestSharersThatTheFloorHeldAreReleasedTogether`.

@@ -46,18 +46,56 @@ func TestSharersPoolTheirBoundsAgainstTheFloor(t *testing.T) {
 	}
 }
 
+// heldSharers has thirty requests that miss the floor even together.
+func heldSharers(t *testing.T) *treasurytest.World {
+	w := gatheringUnder(8, 2e6)
+	gatherUntilTheFloorIs(t, w, 35, alike(30, 10_000))
+	w.Deposit(5000) // which has them reviewed
+	runFor(w, 20)
+	require.EqualValues(t, 30, w.Summary().HeldRequests)
+	require.False(t, w.Busy())
+	return w
+}
+
 func TestSharersThatTheFloorHeldAreReleasedTogether(t *testing.T) {
-	for _, fallen := range []bitcoin.Amount{1, 5} {
-		w := gatheringUnder(8, 2e6)
-		gatherUntilTheFloorIs(t, w, 35, alike(30, 10_000))
-		w.Deposit(5000) // which has them reviewed
-		runFor(w, 20)
-		require.EqualValues(t, 30, w.Summary().HeldRequests)
-		require.False(t, w.Busy())
-		w.FeeRate = quote(fallen, fallen)
-		wantAllPaid(t, w)
-		require.LessOrEqual(t, w.Summary().Totals.Fees, 2000*fallen, "they share one transaction")
-	}
+	w := heldSharers(t)
+	w.FeeRate = quote(1, 1)
+	wantAllPaid(t, w)
+	require.LessOrEqual(t, w.Summary().Totals.Fees, bitcoin.Amount(2000), "they share one transaction")
+}
+
+func TestSharersThatTheFloorHeldCanBeCancelledInAPause(t *testing.T) {
+	w := heldSharers(t)
+	decide(w, charter.Pause)
+	runFor(w, 20)
+	require.EqualValues(t, 30, w.Summary().HeldRequests)
+	enact(w, charter.Change{Action: charter.Cancel, Cancels: &charter.Selection{}})
+	decide(w, charter.Resume)
+	w.FeeRate = quote(1, 1)
+	w.Settle(10_000)
+	require.EqualValues(t, 30, w.Summary().Totals.Cancelled)
+	require.Zero(t, w.Summary().Totals.Paid)
+}
+
+func TestAHigherBoundInAPauseMustStateTheSharersThatItReleases(t *testing.T) {
+	w := heldSharers(t)
+	decide(w, charter.Pause)
+	runFor(w, 20)
+	policy := *w.Rules().Policy
+	policy.MaxFee = charter.MaxFeeCeiling
+	change := charter.Change{Action: charter.SetPolicy, Version: w.Rules().Version, Policy: &policy}
+	require.EqualValues(t, 30, must(w.Preview(change)).Requests)
+}
+
+func TestSwitchingSharingOnReleasesNoHeldRequest(t *testing.T) {
+	w := heldSharers(t)
+	setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 0, 0 })
+	w.FeeRate = quote(5, 5)
+	runFor(w, 20)
+	setPolicy(w, func(p *charter.Policy) { p.ShareUpTo = 100 })
+	w.Settle(10_000)
+	require.Equal(t, 100, w.Rules().Policy.ShareUpTo)
+	require.EqualValues(t, 30, w.Summary().HeldRequests)
 }
 
 func TestOneRequestTooManyForTheFloorHoldsUpNoOther(t *testing.T) {

@@ -16,7 +16,6 @@ import (
 //     can the funds or the volume that its admitted requests need, unless those cover some of them: see excess.go.
 //   - A request whose own bound on fees allows no such rate is held, so that it holds up no other. New requests leave it its funds.
 //     It is reviewed when the floor falls, or the coins or the rules change. No request's move causes that, so it can't go round for ever.
-//     Those that may pool their bounds are released by each review, and held again if that fails: see pooled.go.
 
 // estimateShift is where a negative [Quote] has its estimate, above its floor.
 const estimateShift = 32
@@ -115,17 +114,13 @@ func (a *account) followFloor() {
 	}
 }
 
-// missesFloor reports whether a held request is dust, or its bound on fees is too low for the floor, even if it had the pick
-// of the coins and of the other requests.
+// missesFloor reports whether a held request is dust, or its own bound on fees is too low for the floor, even if it had the pick
+// of the coins.
 func (a *account) missesFloor(c *candidate) bool {
 	if a.isDust(c.held) {
 		return true
 	}
-	if a.nodesTake(relayRate) || !a.keepsBound(c.held) || a.affordable(c.bill, 0, a.agreed.market.floor.rate) {
-		return false
-	}
-	alone := a.backlog.line(forFloor).Len()+a.backlog.line(forRelease).Len() == 0
-	return alone || !a.mayPool(c.held, c.bill)
+	return !a.nodesTake(relayRate) && a.keepsBound(c.held) && !a.affordable(c.bill, 0, a.agreed.market.floor.rate)
 }
 
 // BelowFloor says what waits because Bitcoin's nodes would not take its fee, or returns "" if nothing does.

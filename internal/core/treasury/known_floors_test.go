@@ -21,3 +21,11 @@ func TestARequestThatTheFloorHeldKeepsItsFundsWhateverHoldsItNext(t *testing.T) 
 	s := w.Summary()
 	require.LessOrEqual(t, s.Spendable, s.Balance-s.Held, "new requests may take its funds")
 }
+
+func TestHeldSharersPoolTheirBoundsOnceTheFloorFalls(t *testing.T) {
+	knownbug.Expect(t, "0 of 30 are paid")
+	w := heldSharers(t)
+	w.FeeRate = quote(5, 5)
+	w.Settle(10_000)
+	require.EqualValues(t, 30, confirmed(w), "%d of 30 are paid", confirmed(w))
+}

@@ -4,6 +4,9 @@ import "quorate/internal/base/bitcoin"
 
 // Requests that share a transaction pool their bounds on fees. So one that misses the floor alone is held only if it
 // also misses it together with the others of its line.
+//
+// Once it is held, only its own bound releases it. A review sees one request at a time, so it could only release them on trial.
+// Until the plan held them again, which a pause prevents, the operators could neither count them nor cancel them as held.
 
 // looksPerTry is how many records can be read for the cost of trying one request.
 const looksPerTry = 16
