@@ -26,6 +26,16 @@ The simulation now can cap each host. The table has its longest waits in ms, for
 
 **Cost.** Stalled links are about as slow as in 0.7.0 again. With eight stalls a second, the simulated p99 in four layouts rose from 322, 435, 530 and 359 ms to 867, 867, 1,167 and 935. `TestPaymentsGoAroundStalledLinks` keeps its limits, and is now expected to fail.
 
+On real processes, the p99 in ms is now as below. These runs had nine cores of a host that was otherwise full, and their data on a disk. So they can't be set against [the earlier figures](the-tail-at-full-size.md), and no run with detours went beside them. All audits passed.
+
+| case | three runs |
+|---|---|
+| `stalls` | 602, 1,293, 883 |
+| `stalls-often` | 1,050, 1,318, 934 |
+| `one-way` | 531, 742, 806 |
+
+In the run of 1,293, even the median was 883 ms, where the other two had about 440. That was not traced.
+
 **What is left.** Leases also add copies once a host's bandwidth is too small for the load, as in the fourth row. A rule that wins back the gain must tell one stalled link from a full host, and lateness alone doesn't.
 
-**Test.** `TestDistantSignersKeepUpOnLittleBandwidth`. With detours, its copies took over four times as much as the blocks, and they now take about an eighth. The tester's case paid 2,010 a second in its second half, and its longest wait was 2.2 s.
+**Test.** `TestDistantSignersKeepUpOnLittleBandwidth`. With detours, its copies took over four times as much as the blocks, and they now take about an eighth. The tester's case paid 2,010 a second in its second half, and its longest wait was 2.2 s, or 0.5 s with ample bandwidth.
