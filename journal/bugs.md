@@ -213,6 +213,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Clocks that went back and returned skipped every review](clocks-that-dip.md)
 - [One stuck transaction kept others in the volume limit](volume-by-template.md)
 - [A payment that filled the volume limit got no child](a-child-past-the-volume-limit.md)
+- [A lowered limit left a stuck payment with no child](a-child-under-a-lowered-limit.md)
 
 ## Rules, keys and held requests
 

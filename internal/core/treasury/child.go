@@ -22,6 +22,7 @@ func (a *account) raiseFees(p *pass) {
 		return
 	}
 	m, rate, undone := a.mempool(p), a.wantedRate(), a.undone()
+	p.overLimit = a.overLimitForChildren(m)
 	for _, l := range m.links {
 		lifts := l.kind == kindChild && len(l.parents) > 0 && l.parents[0].child == l
 		if lifts || !a.awaits(l) || !a.flights.nodes.overdue(l.number, a.charter.WeakQuorum()) {
@@ -177,8 +178,8 @@ func (a *account) childAt(l, last *link, paid cost, rate, most bitcoin.Amount, p
 		more = 0
 	}
 	var overLimit bitcoin.Amount // see limit.go
-	if most == ownChild && rate == a.wantedRate() && a.agreed.has(childrenPassLimit) {
-		overLimit = a.rules.Policy().ChildBudget()
+	if most == ownChild && rate == a.wantedRate() {
+		overLimit = p.overLimit
 	}
 	switch {
 	case fee(1+more) > most:

@@ -128,6 +128,22 @@ func (a *account) outlimited() bool {
 	return a.backlog.outlimited || counted > a.room() && !a.agreed.has(childrenPassLimit)
 }
 
+// overLimitForChildren returns by how much the volume may be past the limit after one of the group's own children. That is their
+// budget, on top of what a lowered limit lacks for the work that no wait takes out of it: the backlog and the unmined templates
+// other than children. Either way the children of one window pass the limit by no more than the budget.
+func (a *account) overLimitForChildren(m *mempool) bitcoin.Amount {
+	if !a.limited() || !a.agreed.has(childrenPassLimit) {
+		return 0
+	}
+	policy, lasting := a.rules.Policy(), a.exposure(load{}, a.rate)
+	for _, l := range m.links {
+		if l.kind != kindChild {
+			lasting += a.flights.volume(l.number)
+		}
+	}
+	return policy.ChildBudget() + max(lasting-policy.VolumeLimit, 0)
+}
+
 // limited reports whether the policy has a volume limit.
 func (a *account) limited() bool { return a.rules.Policy().VolumeLimit > 0 }
 

@@ -29,6 +29,7 @@ type pass struct {
 	open          payment
 	awaited       bitcoin.Amount // the most that a line's first request is waiting for
 	ceiling       bitcoin.Amount // keeps payments off the coins that a consolidation is gathering
+	overLimit     bitcoin.Amount // see [account.overLimitForChildren]
 	taken         []record       // new requests that are out of their queue
 	mempool       *mempool       // nil until it is needed
 	first         uint64         // the number of its first template

@@ -123,16 +123,8 @@ func TestAStuckPaymentThatFillsTheVolumeLimitGetsAChild(t *testing.T) {
 	}
 }
 
-// The budget renews with the blocks, and the window is longer than that.
-func TestChildrenPassTheVolumeLimitByOneBudgetAtMost(t *testing.T) {
-	const limit, budget = 1_000_000, 100_000
-	b := &bumping{World: onBitcoinUnder(8, func(p *charter.Policy) {
-		p.VolumeLimit, p.VolumeWindow = limit, time.Hour
-		p.SetChildBudget(budget)
-	})}
-	b.Deposit(5e6)
-	b.steps()
-	b.pay("stuck", 990_000)
+// outbidForDays raises the market each time that the children's budget renews, and tries a bump of "stuck".
+func outbidForDays(t *testing.T, b *bumping) {
 	rng, tip := rand.New(rand.NewPCG(1, 1)), uint64(0)
 	for b.FeeRate = 50; b.FeeRate < 400; b.FeeRate += 30 {
 		tip += charter.ChildWindow
@@ -146,6 +138,36 @@ func TestChildrenPassTheVolumeLimitByOneBudgetAtMost(t *testing.T) {
 		b.bump("stuck", int32(b.FeeRate)+10)
 		require.Equal(t, before, outflow(b.World), "a bump adds nothing past the limit")
 	}
+}
+
+// The budget renews with the blocks, and the window is longer than that.
+func TestChildrenPassTheVolumeLimitByOneBudgetAtMost(t *testing.T) {
+	const limit, budget = 1_000_000, 100_000
+	b := &bumping{World: onBitcoinUnder(8, func(p *charter.Policy) {
+		p.VolumeLimit, p.VolumeWindow = limit, time.Hour
+		p.SetChildBudget(budget)
+	})}
+	b.Deposit(5e6)
+	b.steps()
+	b.pay("stuck", 990_000)
+	outbidForDays(t, b)
 	require.Greater(t, outflow(b.World), bitcoin.Amount(limit+budget/2))
 	require.LessOrEqual(t, outflow(b.World), bitcoin.Amount(limit+budget))
+}
+
+// What the payment is beyond the lowered limit doesn't use up the children's budget. The budget still bounds them, though it renews.
+func TestAStuckPaymentGetsItsChildAfterTheLimitIsLowered(t *testing.T) {
+	const budget = 100_000
+	b := &bumping{World: onBitcoinUnder(8, func(p *charter.Policy) {
+		p.VolumeLimit, p.VolumeWindow = 1_000_000, time.Hour
+		p.SetChildBudget(budget)
+	})}
+	b.Deposit(5e6)
+	b.steps()
+	b.pay("stuck", 900_000)
+	setPolicy(b.World, func(p *charter.Policy) { p.VolumeLimit = 200_000 })
+	before := outflow(b.World)
+	outbidForDays(t, b)
+	require.Greater(t, outflow(b.World), before+budget/2)
+	require.LessOrEqual(t, outflow(b.World), before+budget)
 }
