@@ -467,7 +467,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Copied folders that went unnoticed](unsealed-copies.md)
 - [Long milestones were dropped, or stopped a proxy](long-milestones.md)
 - [An emptied disk halted on a milestone that its group had given up](emptied-disk-halted-again.md)
-- [Five honest signers paid nothing if two ran on copies](five-with-two-copies.md)
+- [Five honest signers pay nothing if two run on copies](five-with-two-copies.md)
 - [A halt on the wrong ledger's payment could not be lifted](lifting-a-stray-notice.md)
 - [Commands and readers were no witnesses of a rollback](milestones-between-commands.md)
 - [The seals' notches made copies of sound folders](room-beyond-the-seal.md)

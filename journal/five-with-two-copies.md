@@ -1,6 +1,6 @@
-# Five honest signers paid nothing if two ran on copies
+# Five honest signers pay nothing if two run on copies
 
-**Found by** an independent tester of regressions. Release 0.4.0 paid. One copy beside one empty disk stops them too. So do two signers that start while their lapsed backups are out of reach. A first fix was undone, and a second stands.
+**Found by** an independent tester of regressions. Release 0.4.0 paid. One copy beside one empty disk stops them too. So do two signers that start while their lapsed backups are out of reach. Two fixes were built, and both were undone. The bug is open.
 
 **Cause.** A copy is nobody's intact peer, and needs four. With three originals, nobody can go first.
 
@@ -31,9 +31,9 @@ Backups are now required, and expose signer 2's folder. The proposal was that th
 3. 6 starts on an old disk once more, and hears from 0, 1 and 2. It levels at round 0, and is sound at once, since the rounds that it waits for were decided long ago.
 4. That leaves room for a fault. 4 starts on an old disk, and signs round 3 again. The round has three equivocators.
 
-**The rule that was built** keeps four witnesses. One may be unsure of its disk, if the other three are checked (`group/assurance.go`).
+**The rule that was built** (868b37d7) kept four witnesses. One could be unsure of its disk, if the other three were *checked*: intact originals that their backups or their peers had borne out.
 
-| model | case | four intact witnesses | the new rule |
+| model | case | four intact witnesses | that rule |
 |---|---|---|---|
 | `forget.pml` | Two faults, with the races of levelling | holds | holds at 3-of-5, with old and empty disks. At 5-of-7 with old disks nothing changes, since the model always let those testify. With empty disks that search ran out of memory. |
 | `unsure.pml` | Two faults | not run | holds |
@@ -42,16 +42,33 @@ Backups are now required, and expose signer 2's folder. The proposal was that th
 | | The same, and one disk that went back together with its backup | holds | **loses the request** |
 | | Two liars, and one old disk whose backup is out of reach | loses the request | not run |
 
-**The cost** is the fifth row, which has three faults. The model leaves out that a noticed old disk signs nothing while its own backup is ahead, so the two others' backups must also be lost, lapsed or out of reach. A liar can take the place of the third disk. The five can't tell that run from a sound one.
-
 The last row shows that the manual's second fault model was never true. It counted a disk only if its backup had lost the writes too. The manual now states one: every old disk counts.
 
-**What else it took.**
+The fifth row seemed a fair cost, since it took a backup that was rolled back, and the manual forbids that.
 
-- A signer with gaps in its logs says `NotIntact`, like an emptied one. But damage is no fault, so it must not be the fourth witness. A status therefore says *unsure* or *checked* outright, in a field that releases 0.6.0 and 0.7.0 don't read. Their signers say neither, and count as before.
-- Beside a copy that runs such a release, the others still say `restored`, and take `quorate moved`.
-- The first attempt also counted the unsure signers that it heard, and waited if they were more than two. Who is heard first is a race, so that protects nothing. Three checked originals now bring four copies level. The simulation's move of a group expected a wait there, and now demands that the group goes on, with every check in force.
+**Why it was undone.** An independent tester lost a refusal with no backup rolled back, in four of four runs on real processes. It is the run above, with 0 and 1 on new hosts, and 2 on a snapshot from a time when its backup had lapsed. That backup was behind the disk, and so bore it out. Release 0.7.0 waits there.
 
-**What stays.** Five signers still stop if two of their backups fail before a lapse is recorded, with or without a restart. Three recorders would mend that, but four backups could then be lapsed at once, and a request be in only one (`TestFivePayThoughTwoOfTheirBackupsFail`).
+That signer knows of its lapse, and could say so. But the lapse can also come just after the snapshot. The disk and the backup then agree, and neither has the lapse. Its four recorders are 0, 1, 5 and 6, so none of the five knows of it. They paid the refused id in two of two runs, and 0.7.0 waited. They see just what they see if signer 2 is sound, so no stricter meaning of *checked* would have helped.
 
-**Tests.** `TestFivePayThoughTwoOfThemAreUnsureOfTheirDisks` has eight pairs of disks, and `TestFivePayThoughOneIsRestoredAndAnotherEmpty` one on real processes. `TestTwoOldCopiesForgetNoRefusalBesideThreeOriginals` is the run that undid the first attempt, with backups.
+| the old disk's backup | can its signer tell that this shows nothing? | how that is known |
+|---|---|---|
+| lapsed before the snapshot | Yes | run |
+| empty or new | Yes, but it then saves the old disk there, and its next start finds that the two agree | read |
+| damaged at its end | Only if the damage shows | read |
+| optional since the snapshot, and behind | No | read |
+| replaced since the snapshot, which names the earlier one | No | read |
+| lapsed after the snapshot | No | run |
+
+So a backup can show that a disk is old, but never that it is the latest.
+
+The tester also found that upgraded signers refused `quorate moved` beside an empty disk that ran 0.7.0, though nobody could get level. That went with the rule.
+
+**Not tried.** An unsure witness could count only if its own backup is readable and not empty. That would wait beside two new hosts. It still takes a backup's word, so it needs a model of lapses and of changed stores first.
+
+## What stays
+
+Five signers wait for a sixth if two of them are unsure of their disks (`TestFivePayThoughTwoOfThemRunOnCopies`).
+
+They also stop if two of their backups fail before a lapse is recorded, with or without a restart. Three recorders would mend that, but four backups could then be lapsed at once, and a request be in only one (`TestFivePayThoughTwoOfTheirBackupsFail`).
+
+**Tests.** `TestAnOldDiskBesideTwoNewHostsForgetsNoRefusal` fails with the second rule, for both times of the lapse. `models/run unsure-witness` shows the loss too.

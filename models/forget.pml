@@ -8,8 +8,6 @@
  * is higher. It rises only when a step needs it to: knowing more only holds a signer back. For the
  * same reason an old disk holds nothing, and no witness ever has the asker's last block.
  *
- * SPARE of a signer's witnesses may be on emptied disks. Copies and unchecked disks are old or intact here.
- *
  * With GAPS, any signer may also lose blocks from its log at any time, which is no fault. */
 
 #include "common.pml"
@@ -21,10 +19,6 @@
 
 #ifndef RESTARTS
 #define RESTARTS 1 /* how many signers may be recovering from a plain restart at once */
-#endif
-
-#ifndef SPARE
-#define SPARE (LIARS - 1)
 #endif
 
 #ifdef BUG_ORIGINALS_ALONE
@@ -57,7 +51,6 @@ typedef Signer {
 	byte target;    /* levelling: the highest level testified. Settling: the epoch to wait for. */
 	byte question;  /* levelling: a bit that no other open question has */
 	byte answers;
-	byte spares;    /* how many of those came from peers that are not intact */
 	byte late;      /* epoch R was decided before it asked */
 	byte owes;      /* the questions to which its answer would count */
 	byte begun;     /* it has signed round top+1, in some life */
@@ -106,7 +99,6 @@ inline ask() {
 	me.phase = LEVELLING;
 	me.target = me.level;
 	me.answers = 0;
-	me.spares = 0;
 	me.late = DECIDED(R)
 }
 
@@ -165,12 +157,8 @@ inline hear() {
 	peer.owes = peer.owes & ~me.question;
 	me.target = MAX(me.target, peer.level);
 	me.answers++;
-	me.spares = me.spares + !TESTIFIES;
-#if SPARE > 0 && !defined(ONLY_OLD)
-	GOAL(me.spares && me.answers == WITNESSES, "goal: an emptied disk completes the witnesses");
-#endif
 	if
-	:: me.answers == WITNESSES -> close_question(); me.spares = 0
+	:: me.answers == WITNESSES -> close_question()
 	:: else
 	fi
 }
@@ -249,7 +237,7 @@ inline drop_hopeless_questions() {
 		if
 		:: me.question && me.answers + count < WITNESSES ->
 			close_question();
-			me.answers = 0; me.spares = 0; me.target = 0; me.late = false
+			me.answers = 0; me.target = 0; me.late = false
 		:: else
 		fi
 	}
@@ -277,7 +265,7 @@ inline step() {
 	:: me.question ->
 		pick(j, 0, N - 1);
 		if
-		:: peer.owes & me.question && (TESTIFIES || me.spares < SPARE) -> d_step { hear() }
+		:: peer.owes & me.question && TESTIFIES -> d_step { hear() }
 		:: else
 		fi
 	:: me.answers == WITNESSES -> end_levelling()

@@ -1,36 +1,37 @@
-/* Which peers may bring a signer level, when disks are lost: internal/core/group/assurance.go.
+/* Which peers may bring a signer level, when disks are lost: internal/core/group/recovery.go.
  *
  * A quorum has acknowledged one request. Disks are then lost, and signers get level with each other. The request is
  * forgotten if a quorum that lacks it can go on. Levelling is one step here; forget.pml has its races.
  *
  * By default at most LIARS signers lie or lack what they once had. With NOTICED nobody lies, and any number of disks are
- * lost, but no disk passes for a checked original. With LIMIT_ONE_HIDDEN one may, which is beyond the fault model. */
+ * lost, but only HIDDEN of them pass for intact. One does if its backup has no more than it has: that may have gone back
+ * too, or have lapsed or been replaced at any time. Without NOTICED, HIDDEN counts faults beyond the model. */
 
 #include "common.pml"
 
 /* What a signer says of its disk. */
-#define CHECKED 0
+#define CHECKED 0 /* intact, and its backup shows no rollback */
 #define UNSURE 1 /* a copy, an empty disk, or one whose backup is out of reach */
 #define LYING 2
 
-#ifdef OLD_RULE
-#define CHECKED_NEEDED (QUORUM - 1)
-#else
-#ifdef BUG_TWO_UNSURE_WITNESSES
-#define CHECKED_NEEDED (QUORUM - LIARS - 1)
-#else
+#ifdef BUG_UNSURE_WITNESS
 #define CHECKED_NEEDED (QUORUM - LIARS)
-#endif
+#else
+#define CHECKED_NEEDED (QUORUM - 1)
 #endif
 
-#ifdef LIMIT_ONE_HIDDEN
-#define HIDDEN 1
+#ifdef LIMIT_TWO_UNSURE
+#define UNSURE_DISKS 2
 #else
+#define UNSURE_DISKS 1
+#endif
+
+#ifndef HIDDEN
 #define HIDDEN 0
 #endif
 
 bool request_kept = true;  /* no quorum that lacks the request can go on */
-bool five_go_on = true;    /* an unsure signer gets level among an honest quorum that has no more than LIARS such */
+bool five_go_on = true;    /* an unsure signer gets level among an honest quorum that has no more than UNSURE_DISKS such */
 
 typedef Signer {
 	byte says;
@@ -55,9 +56,7 @@ inline get_level() {
 	checked = count;
 	if
 	:: checked >= CHECKED_NEEDED ->
-#ifndef OLD_RULE
-		GOAL(me.forgot && checked < QUORUM - 1, "goal: a lost disk gets level beside an unsure one");
-#endif
+		GOAL(me.forgot && learns, "goal: a lost disk gets the request back");
 		me.holds = me.holds || learns;
 		printf("%d is level, and has the request: %d\n", me.name, me.holds);
 		me.says = CHECKED; me.level = true; me.forgot = false; me.hides = false
@@ -82,10 +81,10 @@ inline step() {
 	:: me.says = UNSURE; me.level = false; me.hides = false; printf("%d starts unsure, having lost nothing\n", me.name)
 #ifdef NOTICED
 	:: lose_disk(); me.says = UNSURE; me.hides = false; printf("%d starts unsure, on an old or empty disk\n", me.name)
-	:: hiding < HIDDEN -> lose_disk(); me.says = CHECKED; me.hides = true; printf("%d goes back together with its backup\n", me.name)
+	:: hiding < HIDDEN -> lose_disk(); me.says = CHECKED; me.hides = true; printf("%d goes back, and its backup does not show it\n", me.name)
 #else
 	:: faults < LIARS + HIDDEN -> lose_disk(); me.says = UNSURE; printf("%d starts unsure, on an old or empty disk\n", me.name)
-	:: faults < LIARS -> lose_disk(); me.says = CHECKED; printf("%d goes back together with its backup\n", me.name)
+	:: faults < LIARS -> lose_disk(); me.says = CHECKED; printf("%d goes back, and its backup does not show it\n", me.name)
 #endif
 	:: !me.level -> get_level()
 	fi
@@ -94,13 +93,11 @@ inline step() {
 inline check() {
 	count_signers(!peer.holds && (peer.level || peer.says == LYING));
 	CHECK(request_kept, count < QUORUM);
-#ifndef ONLY_SAFETY
 	count_signers(peer.says == CHECKED);
 	checked = count;
 	count_signers(peer.says == UNSURE);
-	unsure = MIN(count, LIARS);
+	unsure = MIN(count, UNSURE_DISKS);
 	CHECK(five_go_on, !unsure || checked + unsure < QUORUM || checked >= CHECKED_NEEDED);
-#endif
 	checked = 0; unsure = 0; faults = 0; hiding = 0; learns = false
 }
 

@@ -149,7 +149,11 @@ func (b *backing) noteRecords() {
 
 func (b *backing) describe(peer int) BackupStatus {
 	off := b.stream == nil
-	s := BackupStatus{Lapses: b.lapses.list(), Records: off || b.stream.Whole() && !b.slow}
+	s := BackupStatus{
+		Lapses:  b.lapses.list(),
+		Knew:    b.lapses.latest[peer].Number,
+		Records: off || b.stream.Whole() && !b.slow,
+	}
 	if r := b.records[peer]; off || b.has(r.ask) {
 		s.Recorded = r.number
 	}

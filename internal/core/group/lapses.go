@@ -46,25 +46,20 @@ func readLapses(r *codec.Reader, size int) (list []Lapse) {
 
 // BackupStatus is the part of a [PeerStatus] that is about backups.
 type BackupStatus struct {
-	Lapses    []Lapse // all that the sender knows
-	Recorded  uint64  // the peer's last lapse that the sender would still know after a restore
-	Records   bool    // it expects to record another in time
-	Assurance Assurance
+	Lapses   []Lapse // all that the sender knows
+	Recorded uint64  // the peer's last lapse that the sender would still know after a restore
+	Knew     uint64  // the peer's last lapse that it knows of; only release 0.5.0 reads it
+	Records  bool    // it expects to record another in time
 }
 
 func (s BackupStatus) append(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(appendLapses(dst, s.Lapses), s.Recorded), uint64(s.Assurance))
+	dst = binary.AppendUvarint(binary.AppendUvarint(appendLapses(dst, s.Lapses), s.Recorded), s.Knew)
 	// With the last two, earlier releases let a restored backup pass for current.
 	return codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, s.Records), false), false)
 }
 
 func readBackupStatus(r *codec.Reader, size int) BackupStatus {
-	s := BackupStatus{Lapses: readLapses(r, size), Recorded: r.Uvarint()}
-	// Releases 0.6.0 and 0.7.0 don't read this field, and put a lapse's number there. That is zero or a time.
-	if said := r.Uvarint(); said <= uint64(Checked) {
-		s.Assurance = Assurance(said)
-	}
-	s.Records = r.Bool()
+	s := BackupStatus{Lapses: readLapses(r, size), Recorded: r.Uvarint(), Knew: r.Uvarint(), Records: r.Bool()}
 	_, _ = r.Bool(), r.Bool()
 	return s
 }

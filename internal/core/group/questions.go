@@ -18,30 +18,14 @@ const maxQuestions = 32
 type questions struct {
 	first, asked uint64 // their numbers count up from first, which differs at every start
 	open         []*question
-
-	checkedNeeded int // see [checkedNeeded]
 }
-
-// A witnessKind is the kind of peer that an answer came from: see [Assurance].
-type witnessKind int
-
-const (
-	unsureWitness witnessKind = iota
-	intactWitness
-	checkedWitness
-	witnessKinds
-)
 
 type question struct {
 	number       uint64
-	incarnations []uint64 // by peer: its Incarnation when the question was first asked
-	from         [witnessKinds]answers
-}
-
-type answers struct {
-	said     [][2]PeerStatus // by peer: its first answer, which can't run away, and its last, in case that was false
-	answered order.Set
-	matched  order.Set // whose blocks the signer now holds
+	incarnations []uint64        // by peer: its Incarnation when the question was first asked
+	answers      [][2]PeerStatus // by peer: its first answer, which can't run away, and its last, in case that was false
+	answered     order.Set
+	matched      order.Set // whose blocks the signer now holds
 }
 
 // own reports whether a question was asked in this run.
@@ -59,40 +43,33 @@ func (qs *questions) outdated(peerStatuses []PeerStatus) bool {
 // renew opens a new question. The earlier ones stay open.
 func (qs *questions) renew(peerStatuses []PeerStatus) {
 	qs.asked++
-	q := &question{number: qs.latest()}
+	q := &question{number: qs.latest(), answers: make([][2]PeerStatus, len(peerStatuses))}
 	for _, s := range peerStatuses {
 		q.incarnations = append(q.incarnations, s.Incarnation)
 	}
 	qs.open = append(qs.open[max(len(qs.open)+1-maxQuestions, 0):], q)
 }
 
-func (qs *questions) answer(peer int, s PeerStatus, kind witnessKind) {
+func (qs *questions) answer(peer int, s PeerStatus) {
 	for _, q := range qs.open {
 		if q.number != s.Question || q.incarnations[peer] != s.Incarnation {
 			continue
 		}
-		a := &q.from[kind]
-		if a.said == nil {
-			a.said = make([][2]PeerStatus, len(q.incarnations))
+		if !q.answered.Has(peer) {
+			q.answers[peer][0] = s
 		}
-		if !a.answered.Has(peer) {
-			a.said[peer][0] = s
-		}
-		a.said[peer][1], a.answered = s, a.answered.With(peer)
+		q.answers[peer][1], q.answered = s, q.answered.With(peer)
 	}
 }
 
-// match compares the answers with what the signer holds, and returns the most witnesses that match for one question.
+// match compares the answers with what the signer holds, and returns the most that match for one question.
 func (qs *questions) match(o *order.Orderer) int {
 	own := o.Frontier()
 	holds := func(s PeerStatus) bool { return own.Level() >= s.Frontier.Level() && o.Abstain(s.Yours) }
 	for _, q := range qs.open {
-		for kind := range q.from {
-			a := &q.from[kind]
-			for peer := range (a.answered &^ a.matched).All() {
-				if slices.ContainsFunc(a.said[peer][:], holds) {
-					a.matched = a.matched.With(peer)
-				}
+		for peer := range (q.answered &^ q.matched).All() {
+			if slices.ContainsFunc(q.answers[peer][:], holds) {
+				q.matched = q.matched.With(peer)
 			}
 		}
 	}
@@ -101,12 +78,7 @@ func (qs *questions) match(o *order.Orderer) int {
 
 func (qs *questions) matched() (most int) {
 	for _, q := range qs.open {
-		checked := q.from[checkedWitness].matched
-		witnesses := checked | q.from[intactWitness].matched
-		if checked.Len() >= qs.checkedNeeded {
-			witnesses |= q.from[unsureWitness].matched
-		}
-		most = max(most, witnesses.Len())
+		most = max(most, q.matched.Len())
 	}
 	return most
 }

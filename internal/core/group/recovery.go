@@ -29,7 +29,7 @@ type Stage uint8
 const (
 	// Empty: it has no state.
 	Empty Stage = iota
-	// Levelling: it makes no block until it holds what enough peers hold, its witnesses. With itself they make a
+	// Levelling: it makes no block until it holds what enough intact peers hold. With itself they make a
 	// quorum, which shares an honest signer with every quorum that it has been part of. A liar that claims
 	// more than it can deliver merely fails to count.
 	Levelling
@@ -69,7 +69,7 @@ func newRecovery(c *charter.Charter, self int, storedIntegrity []byte, incarnati
 	w, g := readIntegrity(storedIntegrity)
 	return recovery{
 		charter: c, integrity: w, gaps: g, peerStatuses: make([]PeerStatus, c.Size()), latest: make([]order.Ref, c.Size()),
-		questions: questions{first: incarnation, checkedNeeded: checkedNeeded(c)}, backfill: backfill{peer: self},
+		questions: questions{first: incarnation}, backfill: backfill{peer: self},
 	}
 }
 
@@ -81,16 +81,8 @@ func (rc *recovery) hear(from int, s PeerStatus) {
 	rc.peerStatuses[from], rc.backfill.unused = s, rc.backfill.unused.With(from)
 	counts := s.Integrity == Intact || s.Integrity == Provisional && rc.integrity != NotIntact
 	original := !s.Copied || rc.excused
-	if s.Ask || rc.stage > Levelling {
-		return
-	}
-	switch assurance := s.Backup.Assurance; {
-	case counts && original && assurance == Checked:
-		rc.questions.answer(from, s, checkedWitness)
-	case counts && original:
-		rc.questions.answer(from, s, intactWitness)
-	case assurance == Unsure:
-		rc.questions.answer(from, s, unsureWitness)
+	if counts && original && !s.Ask && rc.stage <= Levelling {
+		rc.questions.answer(from, s)
 	}
 }
 
@@ -140,13 +132,13 @@ func (rc *recovery) vouched(claim func(*PeerStatus) uint64) uint64 {
 	return charter.NthHighest(claims, rc.enough())
 }
 
-// level reports whether the signer holds what enough witnesses hold.
+// level reports whether the signer holds what enough intact peers hold.
 func (rc *recovery) level(o *order.Orderer) bool {
 	invariant.Assert(rc.stage == Levelling, "only a levelling signer matches intact peers")
 	return rc.questions.match(o) >= rc.witnesses() && rc.gaps == nil
 }
 
-// matchesPeers reports whether the signer has been found to hold what enough witnesses hold.
+// matchesPeers reports whether the signer has been found to hold what enough intact peers hold.
 func (rc *recovery) matchesPeers() bool {
 	return rc.stage >= Settling || rc.questions.matched() >= rc.witnesses()
 }

@@ -11,7 +11,7 @@ import (
 
 // A disk that is a copy may be a backup, which lacks what its original went on to promise. Among themselves such
 // disks look like a sound group, and would pay what that had refused, paused or paid. So a member on a copy
-// makes no block, and is nobody's intact peer, until it is level with enough peers that are on originals: see [Assurance].
+// makes no block, and is nobody's intact peer, until it is level with enough peers that are on originals.
 //
 // If too few originals are left, only the operators know whether the copies lack anything: no backup shows that it is
 // the latest. Each operator tells its own member that nothing later than its [Member.Point] was acknowledged. Once a
@@ -41,7 +41,7 @@ type Copies struct {
 	Veto     Veto // against the member's own copy
 }
 
-// witnesses returns with how many peers the signer must be level.
+// witnesses returns with how many intact peers the signer must be level.
 func (rc *recovery) witnesses() int {
 	if rc.copied && !rc.excused {
 		return rc.originalsNeeded()
@@ -61,7 +61,6 @@ func (s *Standing) Copies() Copies { return s.recovery.survey(s.transfer.env) }
 func (rc *recovery) survey(e *env) (c Copies) {
 	c.Veto = rc.veto(e)
 	heard, originals, needed := 0, 0, rc.originalsNeeded()
-	checked, copiesTestify := 0, true
 	for member, s := range rc.peerStatuses {
 		if member == e.self {
 			s = PeerStatus{Integrity: rc.integrity}
@@ -76,23 +75,19 @@ func (rc *recovery) survey(e *env) (c Copies) {
 			c.Whole = c.Whole.With(member)
 		}
 		if s.Copied {
-			c.Members, copiesTestify = c.Members.With(member), copiesTestify && s.Backup.Assurance == Unsure
+			c.Members = c.Members.With(member)
 		} else if s.Integrity != NotIntact {
 			originals++
 		}
-		if s.Backup.Assurance == Checked {
-			checked++
-		}
 	}
-	suffice := originals >= needed || checked >= checkedNeeded(rc.charter) && copiesTestify
 	tooMany := rc.charter.Size()-c.Members.Len() < needed
-	c.Restored = c.Members != 0 && !rc.excused && !suffice && (tooMany || heard >= rc.charter.Quorum())
+	c.Restored = c.Members != 0 && !rc.excused && originals < needed && (tooMany || heard >= rc.charter.Quorum())
 	return c
 }
 
 // describeCopy completes the member's own status.
 func (rc *recovery) describeCopy(e *env, s *PeerStatus) {
-	s.Copied, s.Vouches, s.Backup.Assurance = rc.copied, rc.vouches, e.backing.assurance()
+	s.Copied, s.Vouches = rc.copied, rc.vouches
 	if rc.veto(e).Stands() {
 		s.Integrity, s.Vouches = NotIntact, false
 	} else if e.backing.unchecked() {

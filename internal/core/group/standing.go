@@ -95,7 +95,7 @@ func (s *Standing) Stranded() bool {
 	return last > s.order.Latest(s.transfer.self) && !s.Holding() && last >= s.order.Frontier().Reach()
 }
 
-// Matched returns with how many witnesses a member that is [Levelling] is level.
+// Matched returns with how many intact peers a member that is [Levelling] is level.
 func (s *Standing) Matched() int { return s.recovery.questions.matched() }
 
 // ProbedAt returns when all peers were last asked for their statuses.

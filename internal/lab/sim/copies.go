@@ -68,7 +68,6 @@ func (p *process) paused() bool {
 
 // moveHouse cuts the power under load, and starts so many signers on copies that the originals are too few. No copy may
 // make a block without a quorum's word. After that the group must be paused, and every check holds as if nothing had happened.
-// Only originals that their backups bear out, and that meet every quorum, must instead bring the copies level with no word.
 func (w *world) moveHouse() {
 	w.stormy = true
 	w.startClients()
@@ -87,22 +86,14 @@ func (w *world) moveHouse() {
 		n.start()
 	}
 	w.play(time.Second + w.rounds(10))
-	unready := func(n *node) bool { return n.process == nil || !n.process.replica.Ready(n.clock()) }
-	allReady := func() bool { return !slices.ContainsFunc(w.nodes, unready) }
-	if w.backed() && !w.choosesProgress() && originals.Len() >= w.quorum-w.liars {
-		w.count("restore: checked originals brought the copies level")
-		if !w.playUntil(settleLimit, allReady) {
-			w.fail("progress: %d checked originals don't bring the copies level\n%s", originals.Len(), w.describe())
-		}
-		return
-	}
 	era := w.group.Committee.Era()
 	w.vouchInTurn()
 	if w.group.Committee.Era() > era && !slices.ContainsFunc(w.nodes, (*node).goesOn) { // a word lasts for one run, which ends with its era
 		w.count("restore: word given again in the next era")
 		w.vouchInTurn()
 	}
-	w.playUntil(settleLimit, allReady)
+	unready := func(n *node) bool { return n.process == nil || !n.process.replica.Ready(n.clock()) }
+	w.playUntil(settleLimit, func() bool { return !slices.ContainsFunc(w.nodes, unready) })
 	w.resumeAfterWords()
 }
 

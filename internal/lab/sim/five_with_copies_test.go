@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -20,57 +19,34 @@ func (c *calm) refuseBeyondCopies() (v *version, copies []*memstore.Disk) {
 	for _, n := range c.nodes {
 		copies = append(copies, n.disk.Copy())
 	}
+	return c.refuseWithout3And4(), copies
+}
+
+// refuseWithout3And4 begins and ends with all signers down.
+func (c *calm) refuseWithout3And4() *version {
 	c.bringUp(0, 1, 2, 5, 6)
-	v = c.newRequest()
+	v := c.newRequest()
 	v.amount = 2000e8
 	if !c.retryUntil(func() bool { return c.chase() || v.status != request.Unknown }) {
 		c.t.Fatalf("the request is not refused (%v)", c.Err)
 	}
 	c.keepDown(0, 1, 2, 5, 6)
-	return v, copies
+	return v
 }
 
-// Three are checked originals. The others are unsure of their disks in each way there is, and start together with those or after them.
-func TestFivePayThoughTwoOfThemAreUnsureOfTheirDisks(t *testing.T) {
+// A copy waits for four originals, and an empty disk for four intact peers. Here there are three.
+func TestFivePayThoughTwoOfThemRunOnCopies(t *testing.T) {
 	t.Parallel()
-	harms := map[string]func(n *node, old *memstore.Disk){
-		"copy":      func(n *node, _ *memstore.Disk) { n.disk = n.disk.Copy() },
-		"old copy":  func(n *node, old *memstore.Disk) { n.replaceDisk(old) },
-		"empty":     func(n *node, _ *memstore.Disk) { n.wipe() },
-		"restored":  func(n *node, _ *memstore.Disk) { n.restoreVault() },
-		"unchecked": func(*node, *memstore.Disk) {},
+	knownbug.Expect(t, `nothing is paid, and a copy says "restored" \(<nil>\)`)
+	c := newCalm(t, 1, 100)
+	c.expectPayment()
+	c.keepDown(0, 1, 5, 6)
+	for _, n := range c.nodes[:2] {
+		n.disk = n.disk.Copy()
 	}
-	for i, kinds := range [][2]string{
-		{"copy", "copy"}, {"copy", "empty"}, {"empty", "empty"}, {"old copy", "old copy"}, {"restored", "empty"},
-		{"unchecked", "unchecked"}, {"unchecked", "empty"}, {"unchecked", "old copy"},
-	} {
-		t.Run(kinds[0]+" and "+kinds[1], func(t *testing.T) {
-			c := newBacked(t)
-			c.keepDown(0, 1)
-			old := []*memstore.Disk{c.nodes[0].disk.Copy(), c.nodes[1].disk.Copy()}
-			for n, kind := range kinds {
-				if kind == "unchecked" { // its peers record the lapse in the next payment
-					c.nodes[n].vault.Err = errVault
-				}
-			}
-			c.bringUp(0, 1)
-			c.play(4 * time.Second)
-			c.expectPayment()
-			c.keepDown(0, 1, 5, 6)
-			restarting := []int{0, 1}
-			if i%2 == 1 {
-				c.keepDown(2, 3, 4)
-				restarting = append(restarting, 2, 3, 4)
-			}
-			for n, kind := range kinds {
-				harms[kind](c.nodes[n], old[n])
-			}
-			c.bringUp(restarting...)
-			c.play(3 * time.Second)
-			if _, paid := c.pay(); !paid || c.report(0).Phase != "ready" {
-				t.Errorf("nothing is paid (%v):\n%s", c.Err, c.describe())
-			}
-		})
+	c.bringUp(0, 1)
+	if _, paid := c.pay(); !paid {
+		t.Errorf("nothing is paid, and a copy says %q (%v)", c.report(0).Phase, c.Err)
 	}
 }
 
@@ -86,40 +62,43 @@ func TestFivePayThoughTwoOfTheirBackupsFail(t *testing.T) {
 	}
 }
 
-// Signer 2 alone has the refusal on its disk. Unless it is a checked original that says so, the five must wait.
-func TestTwoOldCopiesForgetNoRefusalBesideThreeOriginals(t *testing.T) {
+// Signers 0 and 1 get new hosts, and 2 goes back to an image. If its backup lapsed after that was taken, none of the five knows
+// of the lapse: they see just what they see if signer 2 is sound. So no backup's word lets three originals suffice.
+func TestAnOldDiskBesideTwoNewHostsForgetsNoRefusal(t *testing.T) {
 	t.Parallel()
-	for _, third := range []string{"sound", "old", "old, with its backup out of reach"} {
-		t.Run(third, func(t *testing.T) {
+	const before, after, away = "lapsed before the image", "lapsed after the image", "out of reach"
+	for _, backup := range []string{"current", before, after, away} {
+		t.Run("its backup is "+backup, func(t *testing.T) {
 			c := newBacked(t)
-			v, copies := c.refuseBeyondCopies()
-			for i, n := range c.nodes[:2] {
-				n.replaceDisk(copies[i])
-				n.vault.Err = errVault
+			third := c.nodes[2]
+			failIf := func(when string) {
+				if backup == when {
+					third.vault.Err = errVault
+				}
 			}
-			if third != "sound" {
-				must(copies[2].Facts.Put(store.Changes{store.Copied: nil}))
-				c.nodes[2].replaceDisk(copies[2])
-			}
-			if strings.HasSuffix(third, "reach") {
-				c.nodes[2].vault.Err = errVault
+			failIf(before)
+			c.expectPayment()
+			c.play(3 * time.Second)
+			c.keepDown(0, 1, 2, 3, 4, 5, 6)
+			image := third.disk.Clone()
+			failIf(after)
+			v := c.refuseWithout3And4()
+
+			third.replaceDisk(image)
+			third.vault.Err = nil
+			failIf(away)
+			for _, n := range c.nodes[:2] {
+				n.wipe()
+				clear(n.vault.Objects)
 			}
 			c.bringUp(0, 1, 2, 3, 4)
-			c.play(10 * time.Second)
-			if restored := c.report(0).Phase == string(replica.Restored); restored == (third == "sound") || c.Err != nil {
-				t.Fatalf("(%v)\n%s", c.Err, c.describe())
+			if c.play(5 * time.Second); c.Err != nil {
+				t.Fatalf("the five go on without the refusal (%v)\n%s", c.Err, c.describe())
 			}
-			for _, n := range c.nodes[:3] {
-				n.vault.Err = nil
-			}
-			if third != "sound" {
-				c.bringUp(5, 6)
-			}
-			c.play(40 * time.Second)
+			third.vault.Err = nil
+			c.bringUp(5, 6)
 			c.expectPayment()
-			if v.status != request.Refused {
-				t.Errorf("the request is %v", v.status)
-			}
+			c.wantRemembered(t, v.withdrawal)
 		})
 	}
 }
@@ -142,7 +121,7 @@ func TestFiveWaitIfThreeOfThemRunOnCopiesOrAreEmpty(t *testing.T) {
 	}
 }
 
-// With no backups, the five see just what they see if signer 2 is sound and nothing was refused. So they must wait in both cases.
+// The five see just what they see if signer 2 is sound and nothing was refused. So they must wait in both cases.
 func TestAnUnnoticedOldDiskBesideTwoCopiesForgetsNoRefusal(t *testing.T) {
 	t.Parallel()
 	c := newUnbacked(t)
