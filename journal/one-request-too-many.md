@@ -15,4 +15,6 @@
 
 **What remains.** In one of 720 seeds of that test, new requests left a held one only tiny coins. It then waited for its bound on fees, in a line that keeps no claim, and lost its funds to later ones. It stayed held, and could be cancelled. Claims are kept by line, and such a request can pass through any line, so a full fix needs a claim that follows the request. `TestARequestThatTheFloorHeldKeepsItsFundsWhateverHoldsItNext` is the expected failure.
 
+A tester also showed, on btcd, that a lone request whose fee at the floor takes it past the whole volume limit is not held, and keeps all new ones out. Holding it was tried, and let them in. But a held request is released only at the market's rate, so it then went on waiting after the floor had fallen, where plan 7 pays it (`TestWorkBelowTheFloorWaitsUnsigned` failed). It would also lose its claim to the funds. A full fix must be able to release it at the floor. `TestALoneRequestPastTheLimitAtTheFloorHoldsUpNoOther` is the expected failure.
+
 **Tests.** `TestOneRequestTooManyForTheFloorHoldsUpNoOther` under both plans, and `TestOneRequestTooManyForTheVolumeLimitHoldsUpNoOther`. A copy of `TestAllFeaturesAtOnce` with random floors and dust limits passed 600 seeds.

@@ -2,9 +2,11 @@ package treasury_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/lab/knownbug"
 )
 
@@ -28,4 +30,15 @@ func TestHeldSharersPoolTheirBoundsOnceTheFloorFalls(t *testing.T) {
 	w.FeeRate = quote(5, 5)
 	w.Settle(10_000)
 	require.EqualValues(t, 30, confirmed(w), "%d of 30 are paid", confirmed(w))
+}
+
+// Its fee at the floor takes it past the whole limit. Beside a second request it is held, and new ones go on.
+func TestALoneRequestPastTheLimitAtTheFloorHoldsUpNoOther(t *testing.T) {
+	knownbug.Expect(t, "after 1 waiting, a new request gets short_of_volume")
+	for _, amounts := range [][]bitcoin.Amount{{985_000, 6000}, {985_000}} {
+		w := gatheringUnder(8, 1e8, limitTo(1_000_000, time.Second))
+		gatherUntilTheFloorIs(t, w, 60, amounts)
+		got := code(answer(w, "later", 400_000))
+		require.Empty(t, got, "after %d waiting, a new request gets %s", len(amounts), got)
+	}
 }
