@@ -20,3 +20,19 @@ With the new `mayTie`, 470 seeds that end eras ran, from 80,000,000, 80,600,000 
 | `fallSilent` waits again while coins move | A group with moves to make isn't idle. Each further wait needs more moved coins, which are finite, and the audit holds the wallets against the ledger afterwards. A group that runs rounds for nothing still fails, one wait later. |
 | `moveHouse` gives the operators' word twice | It does so only if an era has ended and no signer has gone on. The second time it checks again that none goes on before the fifth word, so safety is not excused. Having to repeat the word is a real fault of the product, which the known issues list as slow. |
 | Four checks pass over closed wallets' coins | The group has given those up, so no move, sweep or balance can be owed for them. `auditClosed` demands that the ledger's coins there equal what each signer calls written off and uncredited, in count and in sum. `checkGivenUp` bounds that by the vote. |
+
+## Planted bugs that had been refitted and not run
+
+The first six were refitted for release 0.7.0. The last three had stopped applying since, and were refitted now. Each seed passes without its bug.
+
+| bug | caught by |
+|---|---|
+| `era-ends-at-once` | seed 80000003 |
+| `seat-leaver-counts` | `TestScenarios`; 150 seeds that change seats missed it |
+| `wallet-flight-rebuilt` | seed 84000000 |
+| `move-spent-forgotten` | seed 84000109 |
+| `closed-admits` | seed 1000000000000 |
+| `shared-first-vout` | seed 3 |
+| `old-fees-outside-limit` | seed 12 |
+| `shared-outside-limit` | seed 35 |
+| `seat-not-vacated` | `TestALeaversReportDoesNotJoinThoseOfTwoLiars`; 100 seeds that change seats missed it |
