@@ -217,12 +217,17 @@ func (h *harness) streamer() (signer int) {
 }
 
 // prefer makes the client's next calls go to these signers, however quick the others are.
-func (h *harness) prefer(signers ...int) {
+func (h *harness) prefer(signers ...int) { h.preferFor(100*time.Millisecond, signers) }
+
+// insistOn is prefer for a test that needs them to be asked, however late its call leaves. They must answer.
+func (h *harness) insistOn(signers ...int) { h.preferFor(time.Hour, signers) }
+
+func (h *harness) preferFor(span time.Duration, signers []int) {
 	h.router.mu.Lock()
 	defer h.router.mu.Unlock()
 	for i := range h.router.signers {
 		s := &h.router.signers[i]
-		s.shunUntil = time.Now().Add(100 * time.Millisecond)
+		s.shunUntil = time.Now().Add(span)
 		if slices.Contains(signers, i) {
 			s.shunUntil, s.down = time.Time{}, false
 		}
