@@ -8,4 +8,6 @@
 
 **Cost.** One group that doesn't answer holds up every closing in its fleet. A closing is never urgent, and passing over that group would take silence for a yes.
 
+**What a second tester found.** With `--directory`, the fleet's plan was looked for in the wrong folder, which is mended. From a copy that has no plan, nothing shows where the voter's other keys are. That is [still open](../docs/known-issues.md#money-that-can-go-uncredited).
+
 **Test.** `close-beside-a-sweep.txtar`.

@@ -568,6 +568,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [An original folder that had missed a vote could not check a handover](an-older-original-could-not-check.md)
 - [The salvage's own list had a frozen deposit to credit](the-salvage-listed-a-frozen-deposit.md)
 - [`wallet close` took any objection for plan 7](any-objection-meant-plan-7.md)
+- [A salvage made a frozen coin spendable](a-salvage-thawed-a-coin.md)
 
 ## Upgrades and releases
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"quorate/internal/core/ledger"
@@ -26,7 +27,7 @@ func (v *vote) checkNeighbours(ctx context.Context, below int, watched ledger.Ex
 	if err != nil {
 		return err
 	}
-	plan, err := fleet.Open(v.dir)
+	plan, err := fleet.Open(v.fleetDir())
 	if errors.Is(err, fs.ErrNotExist) {
 		plan = new(fleet.Plan)
 	} else if err != nil {
@@ -49,6 +50,14 @@ func (v *vote) checkNeighbours(ctx context.Context, below int, watched ledger.Ex
 		}
 	}
 	return nil
+}
+
+// fleetDir is where a fleet's plan would be, which is beside its directory.
+func (v *vote) fleetDir() string {
+	if v.directory != "" {
+		return filepath.Dir(v.directory)
+	}
+	return v.dir
 }
 
 // readNeighbour returns no sweeps of a group in which the voter has no seat. A command that votes in many groups reads each once.
@@ -92,7 +101,7 @@ func (v *vote) keyIn(ctx context.Context, plan *fleet.Plan, listed *directory.Di
 		return "", err
 	}
 	if seat := plan.SeatOf(t, operator); seat >= 0 {
-		return t.KeyFile(v.dir, seat), nil
+		return t.KeyFile(v.fleetDir(), seat), nil
 	}
 	return "", nil
 }

@@ -95,7 +95,7 @@ func describeWallet(next *charter.Committee) []string {
 func describeClosure(c *charter.Committee, p *charter.Replacement) []string {
 	lines := []string{
 		fmt.Sprintf("close %s for good", wallets(c.Open(), p.Closes.Below-1)),
-		fmt.Sprintf("write off at most %d satoshis that are left there", p.WriteOff),
+		fmt.Sprintf("write off at most %d satoshis that are left there, frozen deposits too once they are released", p.WriteOff),
 		"credit no later payment to those addresses, in any treasury",
 	}
 	if c.Charter.IsSuccessor() && c.Open() == 0 {

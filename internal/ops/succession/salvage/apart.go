@@ -20,7 +20,7 @@ type route int
 const (
 	mixed        route = iota // with its treasury's other cleared coins
 	apart                     // to the treasury with the same number, unless [Move.apartTo0]
-	apartToFirst              // to treasury 0, since its own began to screen only after the close
+	apartToFirst              // to treasury 0, since its own began without screening
 )
 
 // KeepApart follows [Move.Choose], and gives each uncleared coin its route.
@@ -96,7 +96,7 @@ func (m *Move) CheckApart(s *Screening, successor *charter.Charter) error {
 	}
 	for _, c := range m.coins {
 		switch r := m.routes[c.Outpoint]; {
-		case r == apartToFirst && (successor.Predecessor.Salvage != "" || !s.screensIn(c.Treasury)):
+		case r == apartToFirst && !s.apart[c.Outpoint] && (successor.Predecessor.Salvage != "" || !s.screensIn(c.Treasury)):
 			return fmt.Errorf("the move sends the coin %s to treasury 0, and this signer knows of no reason; begin a new file here", c.Text())
 		case !s.apart[c.Outpoint]:
 		case r == mixed:

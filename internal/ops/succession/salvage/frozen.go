@@ -34,7 +34,7 @@ type Screening struct {
 	uncleared []unclearedCoin
 	apart     map[bitcoin.Outpoint]bool
 
-	heirUnscreened map[uint32]bool // the treasuries whose heirs began with a policy of the close that doesn't screen
+	heirUnscreened map[uint32]bool // the treasuries whose heirs began with a policy that doesn't screen
 }
 
 type unclearedCoin struct {
@@ -69,6 +69,9 @@ func UnknownScreening(old, successor *charter.Charter) Screening {
 func (s *Screening) TrustFolder() {
 	for n := 1; n < len(s.byFolder); n++ {
 		s.screens[n] = s.byFolder[n]
+		if !s.byFolder[n] { // it may have frozen a coin all the same, if it began with the setting
+			s.heirUnscreened[uint32(n)] = true
+		}
 	}
 }
 
