@@ -80,3 +80,16 @@ Midway through that run, the signers' gauges had 0.10 s for ordering, 0.13 for v
 - **The library is two fifths of a request,** and no other function has over a few percent. So 1.5 times the rate, and 0.6 of the time to clear a backlog, are out of reach with default signing.
 - **After a crash, the protocol needs about 1.3 s,** a start computes for 0.7 s more, and the oldest requests wait behind new work.
 - **Admission and the ledger's feed go by the round.** Where rounds take 200 ms, five signers have taken only 6,300 a second with idle cores. A larger report would not be accepted by older programs, so it needs a rule of the plan. It was not tried.
+
+## After the detours were taken out
+
+Three pairs in turn on one idle host, 8c0cb01c against 3fd308c1, with 3 million coins. The three cases ran side by side on ten cores each, and every audit passed.
+
+| case | release 0.7.0 | now | ratio of the medians |
+|---|---|---|---|
+| five signers' rate, offered 26,000 a second for 20 s | 13,068; 14,142; 14,070 | 15,854; 16,338; 15,756 | 1.13 |
+| p99 at 2,000 a second across four sites, ms | 442, 442, 557 | 448, 506, 435 | 1.01 |
+| time to clear 200,000, s | 18.3, 17.1, 15.4 | 14.7, 13.9, 16.9 | 0.86 |
+| meanwhile, the longest wait of a treasury with no backlog, s | 2.1, 2.1, 1.8 | 1.3, 1.5, 1.3 | 0.64 |
+
+The gain on links that stall or fail one way went with the detours, so that aim is missed in all three cases.
