@@ -52,9 +52,9 @@ func (v *vote) checkNeighbours(ctx context.Context, below int, watched ledger.Ex
 	return nil
 }
 
-// fleetDir is where a fleet's plan would be, which is beside its directory.
+// fleetDir is where a fleet's plan would be: in the folder, or else beside the directory.
 func (v *vote) fleetDir() string {
-	if v.directory != "" {
+	if v.directory != "" && !exists(fleet.PlanFile(v.dir)) {
 		return filepath.Dir(v.directory)
 	}
 	return v.dir
