@@ -693,3 +693,4 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A script read a fleet's old ports](a-script-read-the-old-ports.md)
 - [An earlier client met a test's mock](an-earlier-client-met-the-mock.md)
 - [A test's preference for the liars ran out](a-preference-ran-out.md)
+- [An archive's votes expired](an-archives-votes-expired.md)

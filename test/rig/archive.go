@@ -42,6 +42,7 @@ func (g *Group) Pack(file string) {
 // Unpack returns the stopped group in a zip file, with its record if it has one.
 func Unpack(t *testing.T, file string) *Group {
 	g := newGroup(t)
+	g.unpacked = true
 	packed := []byte(g.Read(file))
 	if filepath.Ext(file) == ".zst" {
 		decoder, err := zstd.NewReader(nil)

@@ -37,6 +37,7 @@ type Group struct {
 	running  map[string]*local.Process // by host
 	hosts    map[int]string            // of the members that have changed
 	admitted int                       // newcomers
+	unpacked bool                      // its record is as old as its archive
 
 	mu     sync.Mutex
 	record Record

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
+	"quorate/internal/server/api/wire"
 )
 
 // Record is what a group was asked, and what it said. Archives hold it as JSON, so fields may only be added.
@@ -125,6 +126,9 @@ func (g *Group) Finish() {
 func (g *Group) WantRules(was client.Rules) {
 	lasting := func(r client.Rules) []any {
 		p := r.Policy
+		if g.unpacked { // the spare votes of [Group.Pause] expire a day after the archive was written
+			r.Pending = slices.DeleteFunc(slices.Clone(r.Pending), func(c wire.PendingChange) bool { return c.Action == "pause" })
+		}
 		return []any{
 			r.Version, r.Paused, r.Pending, r.Closed, r.Successor, p.Requesters, p.MaxAmount, p.MinAmount,
 			p.VolumeLimit, p.VolumeWindowMS, p.Allow, p.Deny, p.MinFeeRate, p.MaxFeeRate, p.ShareUpTo, p.ShareWaitMS,
