@@ -8,6 +8,6 @@
 
 **Cost.** One group that doesn't answer holds up every closing in its fleet. A closing is never urgent, and passing over that group would take silence for a yes.
 
-**What a second tester found.** With `--directory`, the fleet's plan was looked for in the wrong folder, which is mended. From a copy that has no plan, nothing shows where the voter's other keys are. That is [still open](../docs/known-issues.md#money-that-can-go-uncredited).
+**What a second tester found.** The command passed over any group for which it found no key. That [is now refused](a-closing-passed-over-other-groups.md).
 
 **Test.** `close-beside-a-sweep.txtar`.

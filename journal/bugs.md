@@ -668,6 +668,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A reload waited for a dead KMS](a-reload-waited-for-a-kms.md)
 - [Small things, and mismatches with other programs](small-things-and-mismatches.md)
 - [A fleet closed a wallet that one of its own groups swept to](a-neighbour-swept-into-a-closed-wallet.md)
+- [A closing passed over the groups for which it found no key](a-closing-passed-over-other-groups.md)
 
 ## Speed
 

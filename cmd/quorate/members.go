@@ -84,12 +84,12 @@ func proposeReplacement(s session, now review.Rules, asked members.Proposal, car
 }
 
 func membersApproveCommand() *cobra.Command {
-	cmd := withRiskFlags(withPredecessorFlags(&cobra.Command{
+	cmd := withRiskFlags(withNoSeatFlag(withPredecessorFlags(&cobra.Command{
 		Use: "approve DIGEST", Short: "Approve a change of members or keys that another operator proposed", Args: cobra.ExactArgs(1),
 		Long: `Approve a change of members or keys that another operator proposed. First it checks that enough of the members that
 stay are ready, that any newcomer's signer is waiting, and that each signer has loaded its new wallet key.`,
 		Annotations: map[string]string{wholeGroup: ""},
-	}))
+	})))
 	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
 		if pending, ok := now.Find(args[0]); ok && pending.Action != charter.Amend {
 			return charter.Change{}, fmt.Errorf("that digest is of a vote to %v, which doesn't end the era", pending.Action)

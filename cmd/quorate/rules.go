@@ -21,12 +21,12 @@ func init() {
 	cmd := &cobra.Command{Use: "rules", Short: "Show and change the policy"}
 	cmd.AddCommand(rulesShowCommand(), rulesHistoryCommand(),
 		proposeCommand(),
-		approvalCommand(withRiskFlags(withBehindFlag(withInheritedChecks(withNeighbourFlags(&cobra.Command{
+		approvalCommand(withRiskFlags(withBehindFlag(withInheritedChecks(withNoSeatFlag(withNeighbourFlags(&cobra.Command{
 			Use:         "approve DIGEST",
 			Annotations: map[string]string{groupIfAmends: ""},
 			Short:       "Approve a change that another operator proposed",
 			Args:        cobra.ExactArgs(1),
-		})))), choosePending))
+		}))))), choosePending))
 	root.AddCommand(cmd,
 		pauseCommand(), resumeCommand(), cancelCommand())
 }

@@ -33,7 +33,7 @@ The others run this same command, or approve its digest.`,
 // chooseClosure gives cmd the flags of a closing.
 func chooseClosure(cmd *cobra.Command) chooser {
 	writeOff := cmd.Flags().Int64("write-off", 0, "give up at most so many `satoshis` that are left there")
-	withPredecessorFlags(cmd)
+	withNoSeatFlag(withPredecessorFlags(cmd))
 	var p charter.Replacement
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		wallet, err := strconv.Atoi(args[0])
@@ -81,7 +81,7 @@ func fleetWalletClose(dir *string) *cobra.Command {
 		Short: "Vote to close an old wallet for good, in each of your groups that has an old wallet",
 		Long: `Do what 'quorate wallet close' does, in each of your groups that has an old wallet. Each group may write off the whole sum.
 It takes one group at a time, and one that fails holds up no other. But all your groups must answer, since any may sweep to another.
-It may be run again.`,
+Name the fleet's other groups with --no-seat, once their operators have checked their sweeps. It may be run again.`,
 		Args:        cobra.ExactArgs(1),
 		Annotations: map[string]string{wholeGroup: ""},
 	}

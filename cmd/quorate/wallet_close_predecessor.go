@@ -24,16 +24,12 @@ type groupFolder struct {
 }
 
 // checkForebears fails unless each earlier group is known to send nothing more to the wallets below a number.
-func (v *vote) checkForebears(ctx context.Context, below int, watched ledger.Extent) error {
+func (v *vote) checkForebears(ctx context.Context, known knownGroups, below int, watched ledger.Extent) error {
 	c := v.Charter()
 	if !c.IsSuccessor() {
 		return nil
 	}
 	folders, err := v.groupFolders()
-	if err != nil {
-		return err
-	}
-	known, err := v.knownGroups(v.cmd)
 	if err != nil {
 		return err
 	}

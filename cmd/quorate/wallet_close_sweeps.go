@@ -58,10 +58,18 @@ func (v *vote) checkNoSweepBelow(ctx context.Context, below int) error {
 	if err := v.checkNoneBelow(ctx, own, own.watched, below, "the retired treasury", "retire it to a present address first"); err != nil {
 		return err
 	}
-	if err := v.checkForebears(ctx, below, own.watched); err != nil {
+	listed, err := v.readDirectory()
+	if err != nil {
 		return err
 	}
-	return v.checkNeighbours(ctx, below, own.watched)
+	known, err := readKnownGroups(v.cmd, listed)
+	if err != nil {
+		return err
+	}
+	if err := v.checkForebears(ctx, known, below, own.watched); err != nil {
+		return err
+	}
+	return v.checkNeighbours(ctx, listed, known, below, own.watched)
 }
 
 // checkNoneBelow is that for one group's sweeps. watched is the addresses of the voter's own.

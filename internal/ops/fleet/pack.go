@@ -175,7 +175,7 @@ func (k *Packing) Save(dir string) error {
 		return err
 	}
 	k.plan.Packed = len(k.Packed)
-	return tomlfile.Write(PlanFile(dir), *k.plan)
+	return tomlfile.Write(planFile(dir), *k.plan)
 }
 
 // Summary says which treasuries the groups must now create.

@@ -110,7 +110,7 @@ type Treasury struct {
 // Open reads the plan of a fleet folder.
 func Open(dir string) (*Plan, error) {
 	p := &Plan{}
-	f, err := tomlfile.Read(PlanFile(dir), version, p)
+	f, err := tomlfile.Read(planFile(dir), version, p)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func Open(dir string) (*Plan, error) {
 }
 
 // Save writes the plan alone. [Plan.Write] also writes what follows from it.
-func (p *Plan) Save(dir string) error { return tomlfile.Write(PlanFile(dir), *p) }
+func (p *Plan) Save(dir string) error { return tomlfile.Write(planFile(dir), *p) }
 
 // Host returns the host with this name, or nil.
 func (p *Plan) Host(name string) *Host {
@@ -214,8 +214,7 @@ func (h Host) listen(offset int) string {
 // Encrypts reports whether the API or ledger on h uses TLS.
 func (p *Plan) Encrypts(h Host) bool { return p.TLS || !h.loopback() }
 
-// PlanFile is where a fleet's folder has its plan.
-func PlanFile(dir string) string { return filepath.Join(dir, "fleet.toml") }
+func planFile(dir string) string { return filepath.Join(dir, "fleet.toml") }
 
 // HostFolder holds one host's configuration and keys.
 func HostFolder(dir, host string) string { return filepath.Join(dir, "hosts", host) }

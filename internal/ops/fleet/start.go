@@ -43,7 +43,7 @@ func Start(ctx context.Context, s Share, sink *logsink.Sink) error {
 	}
 	h := p.Host(s.Host)
 	if h == nil {
-		return fmt.Errorf("%s has no host %q", PlanFile(s.Dir), s.Host)
+		return fmt.Errorf("%s has no host %q", planFile(s.Dir), s.Host)
 	}
 	if s.Data == "" {
 		s.Data = DataFolder(s.Dir, s.Host)

@@ -116,7 +116,7 @@ func (p *Plan) checkOperators(t Treasury, c *charter.Committee) error {
 // so without one the key stays as the directory has it. listed is nil if that can't be read.
 func (p *Plan) findLedgerKeys(dir string, listed *directory.Directory) (map[string]ed25519.PublicKey, error) {
 	found, before := map[string]ed25519.PublicKey{}, new(Plan)
-	if exists(PlanFile(dir)) {
+	if exists(planFile(dir)) {
 		var err error
 		if before, err = Open(dir); err != nil {
 			return nil, err

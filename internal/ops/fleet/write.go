@@ -99,7 +99,7 @@ func (p *Plan) layOut(dir string, s survey, via func(Host) map[string]string) er
 // checkUnclaimed keeps a new fleet out of a folder whose directory or configurations are someone's
 // own, such as a client's.
 func (p *Plan) checkUnclaimed(dir string) error {
-	if exists(PlanFile(dir)) {
+	if exists(planFile(dir)) {
 		return nil
 	}
 	paths := []string{filepath.Join(dir, directory.FileName)}
