@@ -108,12 +108,13 @@ func cancelOwn(ctx context.Context, s session, ids []string) (problems error) {
 	}
 	deciding, stop := context.WithTimeout(ctx, s.timeout*time.Duration(1+len(ids)/client.MaxTogether))
 	defer stop()
+	outcomes := s.DecideTogether(deciding, list)
+	if slices.ContainsFunc(outcomes, keyNotListed) && onlyReviews(ctx, s) {
+		return errApproverCancels
+	}
 	var unknown []error
-	for i, outcome := range s.DecideTogether(deciding, list) {
+	for i, outcome := range outcomes {
 		id, r, err := ids[i], outcome.Result, classify(outcome.Err)
-		if onlyReviews(ctx, s, err) {
-			return errors.Join(problems, errApproverCancels)
-		}
 		if err != nil {
 			err = fmt.Errorf("%q: %w", id, err)
 		}
@@ -130,6 +131,11 @@ func cancelOwn(ctx context.Context, s session, ids []string) (problems error) {
 		return errors.Join(problems, fmt.Errorf("%w\nIt may still be paid, and so may any other id with no result. Run this again", unknown[0]))
 	}
 	return problems
+}
+
+func keyNotListed(d client.Decided) bool {
+	e, ok := errors.AsType[*client.Error](d.Err)
+	return ok && e.Code == client.CodeKeyNotListed
 }
 
 func isUnknown(r client.Result) bool { return r.Status == client.Unknown }

@@ -38,11 +38,8 @@ Exit code 1 says that the request has passed its review already, or that nothing
 	root.AddCommand(reviewing(cmd, &verdict{verb: "reject", refuses: true, send: send}))
 }
 
-// onlyReviews reports whether a cancel has failed because its key is a listed approver's, and no requester's.
-func onlyReviews(ctx context.Context, s session, failure error) bool {
-	if e, ok := errors.AsType[*client.Error](failure); !ok || e.Code != client.CodeKeyNotListed {
-		return false
-	}
+// onlyReviews reports whether the key is a listed approver's.
+func onlyReviews(ctx context.Context, s session) bool {
 	_, now, err := readRules(ctx, s, s.RulesInForce)
 	return err == nil && now.Policy != nil && mayReview(s, now.Policy, true)
 }
