@@ -695,3 +695,4 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [An earlier client met a test's mock](an-earlier-client-met-the-mock.md)
 - [A test's preference for the liars ran out](a-preference-ran-out.md)
 - [An archive's votes expired](an-archives-votes-expired.md)
+- [A check that never asked the bucket](a-check-that-never-asked-the-bucket.md)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,10 +20,10 @@ func init() {
 	var skipKeys bool
 	check := &cobra.Command{
 		Use:   "check FILE",
-		Short: "Check a signer's configuration and every file that it names",
+		Short: "Check a signer's configuration, and every file and bucket that it names",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			report, err := checkConfig(args[0], skipKeys)
+			report, err := checkConfig(cmd.Context(), args[0], skipKeys)
 			if err != nil {
 				return err
 			}
@@ -36,14 +37,14 @@ func init() {
 	root.AddCommand(cmd)
 }
 
-func checkConfig(path string, skipKeys bool) (string, error) {
+func checkConfig(ctx context.Context, path string, skipKeys bool) (string, error) {
 	c, err := host.Load(path, "")
 	if err != nil {
 		return "", err
 	}
 	host.Recall(c)
 	var report strings.Builder
-	problems := []error{c.CheckBackup()}
+	problems := []error{c.CheckBackup(), checkBucket(ctx, c)}
 	lock := c.Lock()
 	for _, seat := range c.Seats {
 		problems = append(problems, seat.ErasErr)
@@ -66,7 +67,7 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 			fmt.Fprintln(&report, "warning:", warning)
 		}
 	}
-	for _, warning := range c.Certificates().Warnings(time.Now()) {
+	for _, warning := range slices.Concat(c.Certificates().Warnings(time.Now()), exposedKey(c)) {
 		fmt.Fprintln(&report, "warning:", warning)
 	}
 	return report.String() + path + " is valid\n", errors.Join(problems...)

@@ -187,8 +187,14 @@ func (f *setupFlags) prepare(ctx context.Context, file string) error {
 			return err
 		}
 	}
+	for _, warning := range exposedKey(c) {
+		fmt.Fprintln(stdout, "warning:", warning)
+	}
 	hasRun := f.rejoin
-	if !hasRun {
+	if !hasRun { // a bucket's outage must not keep a lost host from being replaced
+		if err := checkBucket(ctx, c); err != nil {
+			return err
+		}
 		if hasRun, err = underWay(ctx, c, seat); err != nil {
 			return err
 		}

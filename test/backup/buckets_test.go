@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"quorate/internal/base/objects/s3/s3test"
+	"quorate/internal/identity/directory"
 	"quorate/test/rig"
 )
 
@@ -19,6 +20,41 @@ func inBucket(t *testing.T, endpoint, location string) string {
 		t.Fatal(err)
 	}
 	return fmt.Sprintf("backup = %q\nbackup_endpoint = %q\nbackup_credentials_file = %q", location, endpoint, key)
+}
+
+func TestAConfigurationFailsItsCheckWhileItsBucketRefusesTheKey(t *testing.T) {
+	t.Parallel()
+	bucket := s3test.NewFake(t, nil)
+	g, host := group{rig.Found(t, present)}, t.TempDir()
+	g.Kill(g.All...)
+	g.Must(os.CopyFS(host, os.DirFS(g.Dir)))
+	g.Must(os.WriteFile(filepath.Join(host, "signer.key"), []byte(g.Read(g.Key(0))), 0o600))
+	key, passphrase := filepath.Join(host, "s3.key"), g.Write("only for this test\n")
+	g.Do(present, "key", "rewrap", filepath.Join(host, "signer.key"), "--new-passphrase-file", passphrase)
+	g.Must(os.WriteFile(key, []byte(s3test.Key.ID+"\n"+s3test.Key.Secret+"\n"), 0o600))
+	d, err := directory.Load(g.Directory())
+	g.Must(err)
+	setup := []string{
+		"setup", "--dir", host, "--passphrase-file", passphrase, "--fingerprint", fmt.Sprintf("%x", d.Treasuries[0].Charter.Fingerprint()),
+		"--backup", "s3://backups", "--backup-endpoint", bucket.URL, "--backup-credentials-file", key,
+	}
+	check := []string{"config", "check", filepath.Join(host, "signer.toml")}
+	for _, args := range [][]string{setup, check} {
+		bucket.SetHook(func(w http.ResponseWriter, _ *http.Request) bool {
+			return s3test.Refuse(w, http.StatusForbidden, "InvalidAccessKeyId")
+		})
+		if _, err := g.Run(present, args...); err == nil || !strings.Contains(err.Error(), "bucket can't be listed") {
+			t.Fatalf("%s with a key that is refused: %v", args[0], err)
+		}
+		bucket.SetHook(nil)
+		if out := g.Do(present, args...); strings.Contains(out, "chmod") {
+			t.Errorf("%s warns of a private key file:\n%s", args[0], out)
+		}
+	}
+	g.Must(os.Chmod(key, 0o644))
+	if out := g.Do(present, check...); !strings.Contains(out, "chmod o-r") {
+		t.Errorf("there is no warning of a key that all may read:\n%s", out)
+	}
 }
 
 func TestAWipedGroupComesBackFromLockedBucketsThatTakeOneWriteASecond(t *testing.T) {

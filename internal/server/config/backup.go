@@ -26,6 +26,7 @@ type Backup struct {
 	// Open returns the store at a path within that place. It is nil if there is none.
 	Open     func(within string) objects.Store
 	Folder   string // "" unless the place is one
+	KeyFile  string // "" unless the place is a bucket whose key is in a file
 	Optional bool   // backup_required = false
 	Settings string // differs whenever the settings do
 }
@@ -114,7 +115,9 @@ func (l *loader) credentials(raw File) (s3.Credentials, error) {
 	if raw.BackupUseRole {
 		return s3.Role(raw.BackupRegion), nil
 	}
-	read := func() (s3.Key, error) { return readKey(l.f.Resolve(raw.BackupCredentialsFile)) }
+	file := l.f.Resolve(raw.BackupCredentialsFile)
+	l.c.Backup.KeyFile = file
+	read := func() (s3.Key, error) { return readKey(file) }
 	key, err := read()
 	return s3.Reread(key, read), err
 }
