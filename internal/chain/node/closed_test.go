@@ -38,13 +38,13 @@ func TestTheKeysOfAnEarlierWalletCannotVouch(t *testing.T) {
 	t.Parallel()
 	r, g := run(t, Config{}), newRotating(t)
 	g.vouch(t, r, g.members(0), 0, g.begins(1))
-	require.False(t, r.takes(t, g.group, 1, g.members(0)...), "before any seating")
+	require.True(t, r.refuses(t, g.group, 1, g.members(0)...), "before any seating")
 	r.handOver(t, g.group, g.laterMembers(1)[:3]...)
 
 	usurpers := g.members(7)
-	require.False(t, r.takes(t, g.group, 1, usurpers...))
+	require.True(t, r.refuses(t, g.group, 1, usurpers...))
 	require.EqualValues(t, 1, r.addresses.eraOf(g.Script()))
-	require.False(t, r.takes(t, g.group, 1, g.laterMembers(7)[:4]...))
+	require.True(t, r.refuses(t, g.group, 1, g.laterMembers(7)[:4]...))
 	r.handOver(t, g.group, g.laterMembers(7)[:5]...)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -30,9 +31,18 @@ func (g *group) members(era int) []ledger.Member {
 	return all
 }
 
-// takes has members ask for one more range until the node has it, or a heartbeat has shown that they don't suffice.
+// takes has members ask for one more range until the node has it.
 func (r *running) takes(t *testing.T, g *group, treasury uint32, members ...ledger.Member) bool {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*protocol.Heartbeat)
+	return r.takesWithin(t, testLimit, g, treasury, members)
+}
+
+// refuses has them ask until a heartbeat has shown that they don't suffice.
+func (r *running) refuses(t *testing.T, g *group, treasury uint32, members ...ledger.Member) bool {
+	return !r.takesWithin(t, 2*protocol.Heartbeat, g, treasury, members)
+}
+
+func (r *running) takesWithin(t *testing.T, limit time.Duration, g *group, treasury uint32, members []ledger.Member) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	var asking errgroup.Group
 	for _, member := range members {
@@ -80,8 +90,8 @@ func TestALeaverAndTwoLiarsCannotVouch(t *testing.T) {
 	for i := range usurpers {
 		usurpers[i].Era, usurpers[i].Identities = 9, first[0].Identities
 	}
-	require.False(t, r.takes(t, g, 1, founders[:4]...), "with wallet keys")
-	require.False(t, r.takes(t, g, 1, usurpers...), "with identities")
+	require.True(t, r.refuses(t, g, 1, founders[:4]...), "with wallet keys")
+	require.True(t, r.refuses(t, g, 1, usurpers...), "with identities")
 	require.EqualValues(t, 2, r.addresses.eraOf(g.Script()))
 	require.True(t, r.takes(t, g, 1, withoutWalletKeys(second[:3])...), "two newcomers and one who stays")
 }
@@ -91,7 +101,7 @@ func TestANodeThatMissedManyChangesTakesAQuorumOfWalletKeys(t *testing.T) {
 	r, g := run(t, Config{}), newGroup(t, 1)
 	r.handOver(t, g, g.members(1)[1:4]...)
 	latest := g.members(7)
-	require.False(t, r.takes(t, g, 1, latest[:4]...))
+	require.True(t, r.refuses(t, g, 1, latest[:4]...))
 	r.handOver(t, g, latest[:5]...)
 	require.True(t, r.takes(t, g, 1, withoutWalletKeys(latest[:3])...))
 }

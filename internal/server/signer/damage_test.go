@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"quorate/client"
 	"quorate/internal/core/order"
@@ -251,15 +250,6 @@ func TestFourSignersOutliveTheLossOfTheirVolumesLastSector(t *testing.T) {
 	wantWhole(t, g)
 }
 
-// wantRestarted fails sooner than a wait for all would.
-func wantRestarted(t *testing.T, g *signertest.Group) {
-	for end := time.Now().Add(5 * time.Second); !g.Signer(0).Health().Ready; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(end) {
-			t.Fatalf("the group has stopped: %+v", g.Signer(0).Health())
-		}
-	}
-}
-
 func TestFourSignersOutliveTheLossOfTheirTablesAndLastBatches(t *testing.T) {
 	g := signertest.Start(t)
 	g.Pay("first")
@@ -274,7 +264,7 @@ func TestFourSignersOutliveTheLossOfTheirTablesAndLastBatches(t *testing.T) {
 			check(t, os.Truncate(table, 10))
 		}
 	})
-	wantRestarted(t, g)
+	g.Await("all are ready", everyone, func(h signer.Health) bool { return h.Ready })
 }
 
 // loseMarks takes the marks of both logs from four signers, after some other harm.
