@@ -149,6 +149,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Blocks behind a twin kept two signers out for 256 rounds](stranded-behind-a-twin.md)
 - [A signer that built on a hoard was left out](letting-go-of-a-hoard.md)
 - [Each twin cost a fetch](passing-twins-on.md)
+- [Large late blocks add half a second to rounds](large-late-blocks.md)
 
 ## Links between signers
 
