@@ -390,4 +390,5 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Staging distance and slow disks without root](layouts.md)
 - [Two thousand seeds with wallets and screening](seeds-with-wallets-and-screening.md)
 - [Seeds that change members](seeds-that-change-members.md)
+- [Seeds under plan 8](seeds-under-plan-8.md)
 - [Moves and closings, tested from the manual alone](tested-from-the-manual.md)

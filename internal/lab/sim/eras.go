@@ -92,11 +92,13 @@ func (n *node) readEra() {
 func (p *process) leave() {
 	w, n := p.w, p.node
 	err := p.replica.Close()
-	if next := p.replica.NextCommittee(); next.Era() > n.known.Era() {
+	next := p.replica.NextCommittee()
+	learns := next.Era() > n.known.Era()
+	if learns {
 		n.known = next
 	}
 	if err == nil && n.departs() {
-		p.noteEra(group.FirstEra(p.replica.NextCommittee()))
+		p.noteEra(group.FirstEra(next))
 		n.kill()
 		n.retired = true
 		return
@@ -105,6 +107,9 @@ func (p *process) leave() {
 		err = n.disk.Convert(store.EmptyLogs, p.begin)
 	}
 	if err != nil {
+		if learns { // the host keeps the chain, which leads any disk into that era, even one that lacks this plan
+			p.noteEra(group.FirstEra(next))
+		}
 		p.replica = nil // it is closed
 		p.stopped(err)
 		return

@@ -26,7 +26,8 @@ const (
 )
 
 // leaveAQuorum ends the faults as harshly as promise 5 allows: it leaves a quorum of honest signers, of which
-// at most one has a lost or old disk. The others may go on lying, or die now, the furthest ahead first.
+// at most one has a lost or old disk. The others may go on lying, or die now, the furthest ahead first. But
+// one stays if the quorum could get a lost block from nobody else.
 func (w *world) leaveAQuorum() {
 	if w.oneIn(3) || w.longAbsence() {
 		w.spoil(w.anyMember(), pick(w, (*node).wipe, (*node).restoreBackup))
@@ -62,7 +63,7 @@ func (w *world) leaveAQuorum() {
 		slices.SortStableFunc(sound, func(a, b *node) int { return cmp.Compare(b.epoch(), a.epoch()) })
 	}
 	for _, n := range sound {
-		if spare > 0 && (!w.oneIn(3) || w.longAbsence()) {
+		if spare > 0 && (!w.oneIn(3) || w.longAbsence()) && !n.keepsALastCopy() {
 			w.count("fault: signer stays down")
 			n.losePower()
 			n.keptDown, spare = true, spare-1

@@ -18,3 +18,13 @@ func TestAMovedGroupIsPausedBeforeItIsReadyThoughAChangeWasUnderWay(t *testing.T
 func TestASignerWhoseBackupHadLapsedMayVouchOnceItIsLevel(t *testing.T) {
 	wantSeedPasses(t, 750_080_370_009)
 }
+
+// A signer certifies a change of seats, fails to convert its disk, and follows its host's chain on an old one.
+func TestAnErasFirstStateIsCheckedAtTheSignerThatCertifiedIt(t *testing.T) {
+	wantSeedPasses(t, 84_931_003)
+}
+
+// Damage has left a block of the last rounds to the two signers that would otherwise stay down.
+func TestTheQuorumAfterTheFaultsCanGetItsLostBlocks(t *testing.T) {
+	wantSeedPasses(t, 930_026_106)
+}

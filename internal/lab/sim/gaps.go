@@ -89,11 +89,14 @@ func (n *node) loseBlocks(held []map[blockName]bool) {
 
 // gapsAllowProgress reports whether at most one of some signers is unsound, or may still need a lost block that
 // none of them holds.
-func gapsAllowProgress(signers []*process) bool {
+func gapsAllowProgress(signers []*process) bool { return faultsWithGaps(signers) <= 1 }
+
+// faultsWithGaps counts those signers, if any has a gap to make up for.
+func faultsWithGaps(signers []*process) (faults int) {
 	if !slices.ContainsFunc(signers, func(p *process) bool { return len(p.w.lost[p.index].pending) > 0 }) {
-		return true
+		return 0
 	}
-	held, faults := map[blockName]bool{}, 0
+	held := map[blockName]bool{}
 	for _, p := range signers {
 		maps.Copy(held, p.syncedBlocks())
 	}
@@ -102,7 +105,16 @@ func gapsAllowProgress(signers []*process) bool {
 			faults++
 		}
 	}
-	return faults <= 1
+	return faults
+}
+
+// keepsALastCopy reports whether the other honest signers that run would be too few without n's blocks.
+func (n *node) keepsALastCopy() bool {
+	var others []*process
+	for _, o := range n.w.nodesWhere(func(o *node) bool { return o != n && o.liar == nil && o.process != nil }) {
+		others = append(others, o.process)
+	}
+	return faultsWithGaps(others) > max(len(others)-n.w.quorum, 0)+1
 }
 
 // checkTestimony checks that a witness which has lost blocks claims no less than its own blocks rest on.

@@ -11,17 +11,20 @@ import (
 )
 
 // rightlyHeld reports whether the rules keep a request from being paid, so that promise 5 doesn't cover it. The
-// signers' word is not enough: a pause must have met it without its key, and the policy must give a reason.
+// signers' word is not enough: the policy must forbid it, or else a pause must have met it without its key.
 func (w *world) rightlyHeld(r *withdrawal, signers []*process) bool {
 	if w.heldByClosure(r, signers) {
 		return true
 	}
 	policy := w.rules().Policy
-	if len(r.pauses) == 0 || policy == nil || r.chosen == nil {
+	if policy == nil || r.chosen == nil {
+		return false
+	}
+	forbidden := forbids(policy, r.chosen)
+	if !forbidden && len(r.pauses) == 0 {
 		return false
 	}
 	unlisted := slices.ContainsFunc(w.unlistedKeys(policy), func(key ed25519.PublicKey) bool { return r.keys[[32]byte(key)] })
-	forbidden := forbids(policy, r.chosen)
 	return !slices.ContainsFunc(signers, func(p *process) bool {
 		t := p.replica.Treasury()
 		if t == nil {

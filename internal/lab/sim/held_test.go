@@ -35,6 +35,31 @@ func TestPromise5ExcusesAHeldRequestOnlyAfterAPause(t *testing.T) {
 	}
 }
 
+func TestPromise5ExcusesAHoldWithoutAPauseOnlyIfThePolicyForbidsTheRequest(t *testing.T) {
+	t.Parallel()
+	for _, forbidden := range []bool{true, false} {
+		c := crowd{newCalm(t, 1, 500, sharing(500, time.Hour))}
+		c.play(2 * time.Second)
+		c.send(loud, 3, time.Hour, 5000)
+		c.play(time.Second)
+		policy := c.group.Charter.Policy
+		policy.MaxAmount = 4000
+		c.putToOperators(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+		c.play(time.Second)
+		if !forbidden { // the check takes them for smaller than the group does
+			for _, r := range c.clients.requests {
+				r.chosen = &version{withdrawal: r, amount: policy.MaxAmount}
+			}
+		}
+		c.watchProgress()
+		c.play(resumeLimit + time.Second)
+		excused := c.Reached["progress: only held requests were owed"] > 0
+		if failed := c.Err != nil && strings.Contains(c.Err.Error(), "promise 5"); excused != forbidden || failed == forbidden || forbidden && c.Err != nil {
+			t.Errorf("forbidden: %v, and it is excused: %v (%v)", forbidden, excused, c.Err)
+		}
+	}
+}
+
 func TestTheCheckLetsACloseCancelOnlyWhatANewPolicyForbids(t *testing.T) {
 	t.Parallel()
 	for _, forbidden := range []bool{true, false} {

@@ -1,0 +1,20 @@
+# Seeds under plan 8
+
+## Six from 4,500
+
+These failed at 1276c96b, all on progress. Two had no liars, and in both the check asked for more than the manual promises.
+
+| seed | cause | evidence | what was done |
+|---|---|---|---|
+| 930029135 | The check took a rightly held request for one that was owed. | It was for 3,347,219 satoshis, and had no transaction when a vote set `max_amount` to 50,000. That [holds it](../docs/treasury.md#held-requests) without a pause. Its key had been removed too, which was the reason that the signers gave. | The check demands a pause only of a request that the policy doesn't forbid. |
+| 930026106 | The simulation stopped the only two signers that had a block. | Damage had taken signer 6's block of round 7 from the logs of 0 to 4, and the blocks of round 8 rest on it. With 5 and 6 started again, all was paid within 3 s. The protocol [needs each such block at a running signer](../docs/protocol.md#damage). | A signer with such a last copy stays up, and another stays down in its place. The check during faults already had that condition. |
+| 930023098 | New: [large late blocks](large-late-blocks.md). | A trace of the signers' waits. | Listed, with an expected failure. |
+| 930006022, 930006094, 930016072 | [Liars keep an idle group busy](idle-rounds-and-twins.md), which is listed. | No request was open. With the liars stopped, the last block came within 130 ms, and the runs passed every check. | |
+
+## An era that seemed to lack a confirmation
+
+Seed 84931003 reported a breach of promise 4 at 1276c96b: an era began with a confirmed request as `submitted`. **The check had read the wrong state.**
+
+Signer 2 gathered the era's certificate at epoch 117, and its host stored the chain of eras. Its disk then failed in the conversion, and was replaced by one of epoch 108. The chain led that disk into the new era, where it had to copy the state. The check takes the plan of the first signer to begin an era, and so read epoch 108.
+
+It now reads the plan as soon as a host has stored the chain, even if the conversion fails. Epoch 117 has the confirmation, and the seed passes (`TestAnErasFirstStateIsCheckedAtTheSignerThatCertifiedIt`).
