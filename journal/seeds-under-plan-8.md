@@ -18,3 +18,7 @@ Seed 84931003 reported a breach of promise 4 at 1276c96b: an era began with a co
 Signer 2 gathered the era's certificate at epoch 117, and its host stored the chain of eras. Its disk then failed in the conversion, and was replaced by one of epoch 108. The chain led that disk into the new era, where it had to copy the state. The check takes the plan of the first signer to begin an era, and so read epoch 108.
 
 It now reads the plan as soon as a host has stored the chain, even if the conversion fails. Epoch 117 has the confirmation, and the seed passes (`TestAnErasFirstStateIsCheckedAtTheSignerThatCertifiedIt`).
+
+## A cancel that seemed to have no cause
+
+In seed 1100084991011, a request to an address of the group's own was held from epoch 161, because that wallet was closing. The group closed in epoch 176, which [cancels what is held](../docs/treasury.md#held-requests). The check knew only of holds by a pause, a policy or a review. It now follows this kind too, and accepts the cancel only if the request was held when last seen (`TestTheCheckLetsACloseCancelWhatAClosingWalletHolds`).

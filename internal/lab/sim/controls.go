@@ -199,23 +199,27 @@ func (w *world) heldAfterReview(r *withdrawal) bool {
 	})
 }
 
-// sighting is a reviewed request in the latest honest state that had it open.
+// sighting is a request that is reviewed, or that a closure may hold, in the latest honest state that had it open.
 type sighting struct {
 	epoch, rules uint64
 	held         bool
 }
 
-// noteHeldByReview follows which reviewed requests are held, as for funds. A close, or a vote to cancel all that is
-// held, takes those too, though no pause has met them. It also notes which requests have ended before the close.
+// noteHeldByReview follows which reviewed requests are held, as for funds, and which others are for their address in a
+// closing wallet. A close, or a vote to cancel all that is held, takes those too. It also notes which requests have ended
+// before the close.
 func (p *process) noteHeldByReview(t *treasury.Treasury) {
 	w := p.w
-	if !w.closes() && (!w.hasControls() || !w.fearsTheft() || !w.cancels()) {
+	if !w.closes() && (!w.hasControls() && !w.closesWallets() || !w.fearsTheft() || !w.cancels()) {
 		return
 	}
 	p.peek(func() {
 		epoch := t.Summary().Epoch
 		for _, r := range w.clients.requests {
-			if r.status.Final() || epoch < r.seen.epoch || len(r.pauses) == 0 && !r.forbidden && !w.reviewed(r) {
+			if r.status.Final() || epoch < r.seen.epoch {
+				continue
+			}
+			if len(r.pauses) == 0 && !r.forbidden && !w.reviewed(r) && !r.seen.held && !w.heldByClosure(r, []*process{p}) {
 				continue
 			}
 			record, _ := t.Lookup(r.requester, r.id) // a bad page excuses nothing
@@ -223,6 +227,8 @@ func (p *process) noteHeldByReview(t *treasury.Treasury) {
 				r.endedOpen = r.endedOpen || !t.Closed()
 			} else if record.Amount > w.group.Charter.Policy.ReviewAbove {
 				r.seen = sighting{epoch, t.RulesVersion(), strings.HasPrefix(record.Waiting, treasury.HeldPrefix)}
+			} else if record.Status != request.Unknown {
+				r.seen = sighting{epoch, t.RulesVersion(), w.heldByClosure(r, []*process{p})}
 			}
 		}
 	})

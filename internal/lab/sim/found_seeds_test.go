@@ -28,3 +28,8 @@ func TestAnErasFirstStateIsCheckedAtTheSignerThatCertifiedIt(t *testing.T) {
 func TestTheQuorumAfterTheFaultsCanGetItsLostBlocks(t *testing.T) {
 	wantSeedPasses(t, 930_026_106)
 }
+
+// A request is held because its address is in a closing wallet, and the group then closes.
+func TestTheCheckLetsACloseCancelWhatAClosingWalletHolds(t *testing.T) {
+	wantSeedPasses(t, firstManyClosing+firstRekeying+991_011)
+}
