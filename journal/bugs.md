@@ -697,3 +697,6 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A test's preference for the liars ran out](a-preference-ran-out.md)
 - [An archive's votes expired](an-archives-votes-expired.md)
 - [A check that never asked the bucket](a-check-that-never-asked-the-bucket.md)
+- [A closed wallet's move had no payer](a-closed-wallets-move-had-no-payer.md)
+- [A gateway's bumps overtook its cancels](bumps-overtook-cancels.md)
+- [A status with a receipt never said why a request waits](python-never-said-why.md)

@@ -55,6 +55,9 @@ func (s *spend) liesBelow(wallet int) bool {
 	return !slices.ContainsFunc(s.inputs, func(in input) bool { return in.at.Wallet() >= wallet })
 }
 
+// noTreasury made an abandoned spend. So a successor knows whose coins it was paid, as on Bitcoin, and the group takes none for its own.
+const noTreasury = math.MaxUint32
+
 // addAbandoned is [maker.addSpend] for a spend of closed wallets.
 func (m *maker) addAbandoned(b *block, sp *spend) {
 	t := ledger.Transaction{Position: m.position(), Fee: sp.fee, Treasury: sp.inputs[0].at.Treasury, Raw: sp.raw}
@@ -63,7 +66,7 @@ func (m *maker) addAbandoned(b *block, sp *spend) {
 		t.Abandoned = append(t.Abandoned, ledger.Input{Treasury: in.at.Treasury, Amount: in.amount})
 	}
 	m.post(t.Treasury, ledger.Totals{Spends: 1})
-	m.moveCoins(b, sp, protocol.Payer{})
+	m.moveCoins(b, sp, protocol.Payer{Group: m.account.name, Treasury: noTreasury})
 	m.bodies = protocol.AppendTransaction(m.bodies, t)
 	m.abandoned = append(m.abandoned, sp.id)
 	m.closeFullEntry()

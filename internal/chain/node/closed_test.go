@@ -48,6 +48,25 @@ func TestTheKeysOfAnEarlierWalletCannotVouch(t *testing.T) {
 	r.handOver(t, g.group, g.laterMembers(7)[:5]...)
 }
 
+// A salvage's move can take a closed wallet's coins, and the successor freezes them by their origin.
+func TestASuccessorKnowsWhoseClosedWalletPaidIt(t *testing.T) {
+	t.Parallel()
+	r, g, successor := run(t, Config{}), newRotating(t), newTreasury(t, 9)
+	ranges := []ledger.Range{g.begins(1), {Closes: 1}}
+	g.widen(t, r, 1, ranges...)
+	g.vouch(t, r, g.laterMembers(1), 1, ranges...)
+	g.mint(t, r, g.in(0, 0, 0))
+	must(t, r.UseDirectory(place(t, []*treasury{g.treasury, successor}, r.addr, r.addr), r.addr))
+	move, raw := g.spend(g.last, []bitcoin.Output{{Script: successor.Script()}}, r.arrivals(t, g.Script())...)
+	r.expect(t, g.treasury, ledger.Accepted, raw)
+	_, err := watch(t.Context(), r.client.Watch(successor.Script()), 0, func(v *view) bool { return len(deposits(v)) > 0 })
+	must(t, err)
+	moved := r.arrivals(t, successor.Script(), g.Script())
+	require.Len(t, moved, 1)
+	require.Equal(t, move.ID(), moved[0].TxID)
+	require.Equal(t, ledger.Predecessor, moved[0].from)
+}
+
 func TestNoFeedListsASpendOfAClosedWallet(t *testing.T) {
 	t.Parallel()
 	kv := memstore.New().State

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/client"
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
@@ -34,6 +35,14 @@ func TestTheItemsOfEachCallAreRecordedInTheirOrder(t *testing.T) {
 	}
 	calls.Wait()
 	g.pay("withdrawals", "refused:cancelled refused:cancelled", `{"id":"a","cancel":true}`, item("a", 1000))
+}
+
+// A bump leaves as soon as its stage begins, and may need the volume that a cancel frees.
+func TestBumpsShareNoStageWithACancel(t *testing.T) {
+	bump, cancel := row{Withdrawal: &request.Withdrawal{ID: "stuck", Bump: 5}}, row{Withdrawal: &request.Withdrawal{ID: "large", Cancel: true}}
+	rows := cancelsFirst([]row{bump, cancel, bump})
+	require.Equal(t, []row{cancel}, rows[:stageLength(rows)])
+	require.Equal(t, 2, stageLength(rows[1:]))
 }
 
 // A repeat by the back end looks like one by the gateway's own client.

@@ -130,7 +130,7 @@ func (c *call) submitInOrder(rows []row, until client.Status) {
 	}
 }
 
-// A stage is either a batch of withdrawals, or a run of cancels, reviews and bumps. Only bumps travel one by one.
+// A stage is a batch of withdrawals, a run of cancels and reviews, or a run of bumps, which travel one by one.
 type stage struct {
 	withdrawals []client.Sending
 	decisions   []client.Decision
@@ -143,7 +143,7 @@ func stageLength(rows []row) (n int) {
 	if !rows[0].Decides() {
 		rows = rows[:min(len(rows), client.MaxTogether)]
 	}
-	for n < len(rows) && rows[n].Decides() == rows[0].Decides() {
+	for n < len(rows) && rows[n].Decides() == rows[0].Decides() && (rows[n].Bump > 0) == (rows[0].Bump > 0) {
 		n++
 	}
 	return n
