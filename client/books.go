@@ -104,6 +104,9 @@ func (c *Client) itemize(ctx context.Context, lacking []*Result) error {
 			if words[i].number == r.Number {
 				words[i].fill(r)
 			}
+			if words[i].status == r.Status {
+				r.Waiting = cmp.Or(words[i].waiting, r.Waiting) // no receipt covers that either
+			}
 			// A request from before the books has no figure at all.
 			if r.Status == Confirmed && r.ConfirmedAt.IsZero() && r.Fee != 0 && !r.ReceivedAt.IsZero() {
 				r.Undated, undated = true, request.Errorf(CodeUnavailable, "", "the group has yet to agree on when %q was confirmed", r.ID)

@@ -179,3 +179,16 @@ func TestAFormerRequesterThatStillReadsGetsReceipts(t *testing.T) {
 		})
 	}
 }
+
+func TestAStatusWithItsReceiptSaysWhyTheRequestWaits(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		w.review()
+		c := w.connect(Config{Key: w.group.Secrets.Requester, KeepReceipts: true})
+		_, err := c.Withdraw(w.Context(), withdrawal("large", 20_000), Pending)
+		w.must(err)
+		got, err := c.Status(w.Context(), "large")
+		if w.must(err); got[0].Receipt == "" || got[0].Waiting == "" {
+			w.Errorf("the status is %+v", got[0])
+		}
+	})
+}

@@ -307,6 +307,7 @@ def _with_figures(r: Result, later: Result) -> Result:
     lacks = not received_at or (r.status == Status.CONFIRMED and not confirmed_at)
     undated = later.undated and bool(r.status) and lacks
     r = replace(r, rejections=later.rejections) if r.refusal else r
+    r = replace(r, waiting=later.waiting) if later.status == r.status else r
     return replace(r, fee=fee, received_at=received_at, confirmed_at=confirmed_at, undated=undated)
 
 
