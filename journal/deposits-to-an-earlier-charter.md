@@ -12,6 +12,18 @@
 
 The second is possible, and is the one to build if such a group turns up with many deposits.
 
-**What was done.** The advice was tried on btcd, with a group that release 0.6.0 founded anew and this release runs. `ledger deposits` lists the coin. After a succession, five revealed keys spend it to the customer's new address, where it is credited as a deposit from outside. The successor pays on, and its audit passes. The spend halts the old group, which then sweeps nothing more. The manual had not said that, nor where to send the coin. It now has [the steps](../docs/upgrading.md#deposits-to-an-earlier-charter).
+**The first advice** was to list the coins with `ledger deposits` under the earlier charter, and to spend them after a succession. That was tried on btcd, with a group that release 0.6.0 founded anew and this release runs. It passed, though the spend halted the old group.
 
-**Tests.** `TestADepositToTheEarlierCharterIsRecoveredByTheManualsSteps`. `TestADepositToTheEarlierCharterCountsAfterAFoundingAnew` is expected to fail.
+## A second attempt
+
+It took the harm apart: the coin is unseen, spending it halts the group, and nobody credits it.
+
+**Unseen: the advice was wrong.** Its test had listed the coins before the group paid anything. After one payment from a deposit address, the listing failed with "the search has reached its bound", with or without `--addresses`. The two charters share one address, so the group's change looked like that of an address beyond the search, and widened it for ever. So no command could show the coins of a group in real use. `ledger stranded EARLIER_CHARTER` now does. It searches as a salvage does, leaves out the shared address and what is spent, and fails while a coin is left.
+
+**The halt needs no change to the signers.** The index tells an unwatched coin's wallet by its keys, and passes over a spend that takes only closed wallets' coins. The earlier charter has wallet 0's keys. So once that wallet is closed, the same spend halts nobody, and the running group credits it as a deposit from outside. That replaces the succession. It is better than the third design above, which would have weakened the halt for every group.
+
+**Nobody credits it: still open.** The second design was again left unbuilt. It changes what the chain of eras says of a wallet, and released clients check that chain. Nor can `audit` look by itself, for the reason in the first row.
+
+**Cost.** The operators need the earlier charter's file, and every customer gets a new address, as after a succession.
+
+**Tests.** `TestADepositToTheEarlierCharterIsRecoveredByTheManualsSteps` now pays first, and follows the new steps. `TestADepositToTheEarlierCharterCountsAfterAFoundingAnew` is expected to fail.

@@ -52,7 +52,7 @@ that file again.`,
 	flags.StringVar(&f.directory, "directory", "", "directory `file` that places the treasuries on nodes")
 	flags.StringVar(&f.address, "address", "", "this node's `host:port` as the directory writes it (default: --listen)")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
-	cmd.AddCommand(transactionCommand(), depositsCommand())
+	cmd.AddCommand(transactionCommand(), depositsCommand(), strandedCommand())
 	root.AddCommand(cmd)
 }
 

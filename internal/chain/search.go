@@ -32,7 +32,7 @@ type Sought struct {
 	Treasury uint32        // or [request.All]
 	Known    ledger.Extent // the group has watched at least these
 	Least    uint32        // addresses to look at in each treasury that is sought
-	// Salvage says that the caller has the operators account for any spend from beyond the search. Otherwise its change widens that.
+	// Salvage says that the caller accounts for any spend from beyond the search, or has the operators do so. Otherwise its change widens that.
 	Salvage bool
 	// CutShort, if set, is told that the search ends at its bound on growth. Otherwise that is an error, unless Least covers the rest.
 	CutShort func(error)

@@ -1,12 +1,10 @@
 package bitcoin
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -121,34 +119,26 @@ func TestADepositToTheEarlierCharterCountsAfterAFoundingAnew(t *testing.T) {
 func TestADepositToTheEarlierCharterIsRecoveredByTheManualsSteps(t *testing.T) {
 	t.Parallel()
 	w, deposit := startAnew(t)
-	old := w.Group
-	listing, err := os.ReadFile(filepath.Join(w.Dir, directory.FileName))
-	w.must(err)
-	w.must(os.WriteFile(filepath.Join(w.Dir, "earlier-directory.toml"), bytes.ReplaceAll(listing, []byte("charter.toml"), []byte("earlier.toml")), 0o600))
-	stranded := w.run("ledger", "deposits", "--directory", "earlier-directory.toml", "--node", w.File(0, "signer.toml"))
-	require.Equal(t, 1, strings.Count(stranded, "at address 7 "), stranded)
-	require.Contains(t, stranded, deposit.TxID()+":0")
+	w.pay("before") // from an address that the earlier charter lacks, with change to the one that both have
+	list := []string{"ledger", "stranded", "--node", w.File(0, "signer.toml")}
+	w.refuses("is the present charter", append(list, "charter.toml")...)
+	stranded, err := w.Run(w.ctx, append(list, "earlier.toml")...)
+	require.ErrorContains(t, err, fmt.Sprint(coin, " satoshis in 1 coins were never credited"))
+	require.Regexp(t, deposit.TxID()+`:0, to \w+, at address 7 of treasury 0`, stranded)
 
-	w.pay("before")
-	w.vote("succession", "close")
-	file := filepath.Join(w.Dir, "handover")
-	w.as(0, "succession", "export", file)
-	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: file, Requester: w.Requester})
-	w.vote("succession", "sweep", filepath.Join(successor.Dir, "charter.toml"))
-	for empty := regexp.MustCompile(`unspent +0 `); !empty.MatchString(w.as(0, "audit")); {
-		w.mine(1)
+	second := w.rotate(w.Charter.Wallet(), 0, 1, 2, 3, 4, 5, 6)
+	w.deposit(coinIn(second, 0, 1))
+	w.awaitDeposits(2)
+	w.vote("wallet", "close", "0", "--write-off", fmt.Sprint(coin))
+	for !strings.Contains(w.as(0, "members", "show", "--save"), "The last change closed wallet 0") {
+		w.mine(1) // it waits for any transaction that spends from there
 	}
-	w.Group = successor
-	w.vote("resume")
+	w.must(w.AwaitSigning(w.ctx, 0, 1, 2, 3, 4, 5, 6))
 
-	w.Group = old
 	o := w.outsider("earlier.toml")
-	o.payee = successor.Script(0, 7)
+	o.payee = coinIn(second, 0, 7).PkScript
 	recovery := o.take(deposit, 0, 7)
 	w.mine(depth)
-	w.awaitStall(0, "halted", recovery.TxID())
-
-	w.Group = successor
 	w.must(regtest.Await(w.ctx, func() error {
 		for line := range strings.Lines(w.as(0, "deposits", "--json")) {
 			if strings.Contains(line, recovery.TxID()) && strings.Contains(line, `"origin":"outside"`) {
@@ -157,9 +147,10 @@ func TestADepositToTheEarlierCharterIsRecoveredByTheManualsSteps(t *testing.T) {
 		}
 		return errors.New("the customer is not credited")
 	}))
+	w.leaveFive()
 	w.pay("after")
-	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("before", client.Confirmed)))
 	w.as(0, "audit")
+	require.NotContains(t, w.run(append(list, "earlier.toml")...), "satoshis")
 }
 
 func TestNoSuccessorGoesOnThatStartsAfterItsFunds(t *testing.T) {

@@ -44,7 +44,7 @@ func Unspent(node ledger.Node, members *charter.Committee) Coins {
 			return nil
 		})
 		if err == nil && missing > 0 {
-			err = unspentElsewhere(ctx, node, members.Wallet(), totals.Head, found)
+			err = UnspentElsewhere(ctx, node, members.Wallet(), totals.Head, found)
 		}
 		if err == nil && missing != 0 {
 			return errors.New("some of the group's coins are being spent; stop its signers, wait until its transactions are confirmed, and try again")
@@ -53,9 +53,9 @@ func Unspent(node ledger.Node, members *charter.Committee) Coins {
 	}
 }
 
-// unspentElsewhere lists the coins that are not on the charter's address. No ledger keeps that list. They are the feed's
+// UnspentElsewhere lists the coins that are not on the charter's address. No ledger keeps that list. They are the feed's
 // deposits and the change at every other home, less what a transaction has spent. All the group's inputs are in memory meanwhile.
-func unspentElsewhere(ctx context.Context, node ledger.Node, present *bitcoin.Wallet, head uint64, each func(Coin)) error {
+func UnspentElsewhere(ctx context.Context, node ledger.Node, present *bitcoin.Wallet, head uint64, each func(Coin)) error {
 	script := present.At(0).Script()
 	books, err := succession.ReadBooks(ctx, node, script)
 	if err != nil {
