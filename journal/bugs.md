@@ -402,6 +402,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Three small wrong answers, and two false steps in the manual](small-wrong-answers-and-false-steps.md)
 - [A cancel that had lost said "In force"](a-lost-cancel-said-in-force.md)
 - [Five commands gave wrong answers](small-wrong-answers-of-commands.md)
+- [A late payment lacked its mark until the group had applied it](a-late-payment-lacked-its-mark.md)
 
 ## Storage and recovery
 

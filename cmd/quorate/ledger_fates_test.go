@@ -12,25 +12,31 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/audit/live"
 )
 
-// sumOnly is a group that left so many satoshis uncredited under plan 7, and lists no deposit.
-type sumOnly int64
-
-func (sumOnly) Deposits(context.Context, uint64, int) (none client.Deposits, _ error) {
-	return none, nil
-}
-func (sumOnly) Screened(context.Context, uint64, int) (none client.Screened, _ error) {
-	return none, nil
-}
-func (sumOnly) SetAside(context.Context, uint64, int) (none client.Uncredited, _ error) {
-	return none, nil
+// unrecording is a group that has no record of an uncredited payment: at most a sum, from plan 7.
+type unrecording struct {
+	sum      int64
+	credited []client.Deposit
+	frozen   []client.ScreenedDeposit
+	err      error // of the list of deposits
 }
 
-func (s sumOnly) Uncredited(context.Context, uint64, int) (client.Uncredited, error) {
-	return client.Uncredited{Total: int64(s), Unrecorded: s > 0}, nil
+func (g unrecording) Deposits(context.Context, uint64, int) (client.Deposits, error) {
+	return client.Deposits{Deposits: g.credited}, g.err
+}
+
+func (g unrecording) Screened(context.Context, uint64, int) (client.Screened, error) {
+	return client.Screened{Screened: g.frozen}, nil
+}
+
+func (unrecording) SetAside(context.Context, uint64, int) (none client.Uncredited, _ error) {
+	return none, nil
+}
+
+func (g unrecording) Uncredited(context.Context, uint64, int) (client.Uncredited, error) {
+	return client.Uncredited{Total: g.sum, Unrecorded: g.sum > 0}, nil
 }
 
 type fixedFeed struct {
@@ -43,7 +49,7 @@ func (f fixedFeed) Follow(_ context.Context, _ ledger.Point, each func(ledger.Up
 }
 
 // fatesOf has 1,000 satoshis paid to wallet 0 at each of the heights and positions 1 and 2. It is closed from the second on.
-func fatesOf(t *testing.T, chain charter.Chain, group sumOnly) (fates []fate) {
+func fatesOf(t *testing.T, chain charter.Chain, group unrecording) (fates []fate) {
 	g := chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion, c.Chain = 7, chain }).WithNewWallet(0)
 	g = g.After(charter.Transition{Era: g.Committee.Era() + 1, Seat: charter.NoSeat, Closes: charter.Closure{Below: 1, From: 2}})
 	var feed fixedFeed
@@ -52,8 +58,8 @@ func fatesOf(t *testing.T, chain charter.Chain, group sumOnly) (fates []fate) {
 		at := uint64(n + 1)
 		feed.entries = append(feed.entries, ledger.Entry{Position: at, Height: at, Deposits: []ledger.Deposit{{Coins: []bitcoin.Coin{coin}}}})
 	}
-	ff := fateFinder{flags: new(clientFlags), members: g.Committee, feed: feed, uncredited: map[string]bool{}}
-	require.NoError(t, ff.readLists(t.Context(), group, func(uint32) live.Lists { return group }, func() {}))
+	ff := fateFinder{flags: new(clientFlags), members: g.Committee, feed: feed, fates: map[string]fate{}}
+	ff.err = ff.readLists(t.Context(), group, func(uint32) live.Lists { return group }, func() {})
 	for _, e := range feed.entries {
 		fates = append(fates, ff.find(t.Context(), e, e.Deposits[0], e.Deposits[0].Coins[0]))
 	}
@@ -68,19 +74,33 @@ func someChain(t *testing.T) charter.Chain {
 
 // The sum also has a withdrawal to the treasury's own closed home, which is no deposit.
 func TestADepositThatIsOlderThanTheListIsNotTakenForALatePayment(t *testing.T) {
-	require.Equal(t, []fate{0, fateUncredited}, fatesOf(t, charter.Chain{}, 1000+5000))
+	require.Equal(t, []fate{0, fateUncredited}, fatesOf(t, charter.Chain{}, unrecording{sum: 1000 + 5000}))
 }
 
 func TestALatePaymentIsMarkedBeforeTheGroupHasAppliedIt(t *testing.T) {
-	require.Equal(t, fateUncredited, fatesOf(t, someChain(t), 0)[1])
+	require.Equal(t, fateUncredited, fatesOf(t, someChain(t), unrecording{})[1])
 }
 
 // The group has neither credited the first deposit nor recorded it, since it has yet to apply that block.
 func TestALatePaymentJustBelowTheClosuresHeightIsMarkedAtOnce(t *testing.T) {
-	knownbug.Expect(t, "it passes for credited")
-	require.NotZero(t, fatesOf(t, someChain(t), 0)[0], "it passes for credited")
+	require.Equal(t, fateUncredited, fatesOf(t, someChain(t), unrecording{})[0])
+}
+
+func TestOnBitcoinAnEarlierDepositGoesByWhatTheGroupHasTaken(t *testing.T) {
+	var first bitcoin.Outpoint
+	for name, c := range map[string]struct {
+		group unrecording
+		want  fate
+	}{
+		"credited":         {unrecording{sum: 1000, credited: []client.Deposit{{TxID: first.TxID.String()}}}, 0},
+		"frozen":           {unrecording{frozen: []client.ScreenedDeposit{{Coin: first.Text()}}}, 0},
+		"no such treasury": {unrecording{err: &client.Error{Code: client.CodeNotFound}}, fateUncredited},
+		"no answer":        {unrecording{err: context.DeadlineExceeded}, fateUnknown},
+	} {
+		require.Equal(t, c.want, fatesOf(t, someChain(t), c.group)[0], name)
+	}
 }
 
 func TestOnBitcoinPlan7MayHaveLeftAnEarlierBlocksDepositUncredited(t *testing.T) {
-	require.Equal(t, []fate{fateUncredited, fateUncredited}, fatesOf(t, someChain(t), 1000))
+	require.Equal(t, []fate{fateUncredited, fateUncredited}, fatesOf(t, someChain(t), unrecording{sum: 1000}))
 }

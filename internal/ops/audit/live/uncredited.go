@@ -57,10 +57,20 @@ func (u *Uncredited) FindUnrecorded(ctx context.Context, of Lists, missing bitco
 	if missing <= 0 || len(coins) == 0 {
 		return nil, nil
 	}
+	unlisted, err := Unlisted(ctx, of, coins, alive)
+	for _, c := range slices.Backward(unlisted) {
+		if _, recorded := u.Records[c.Text()]; !recorded && missing > 0 {
+			found, missing = append(found, c), missing-c.Amount
+		}
+	}
+	return found, err
+}
+
+// Unlisted returns those of some coins that a treasury lists neither among its deposits nor as ever frozen, in their order.
+func Unlisted(ctx context.Context, of Lists, coins []bitcoin.Coin, alive func()) (_ []bitcoin.Coin, err error) {
 	unlisted := map[string]bool{}
 	for _, c := range coins {
-		_, recorded := u.Records[c.Text()]
-		unlisted[c.Text()] = !recorded
+		unlisted[c.Text()] = true
 	}
 	for page := (client.Deposits{More: true}); page.More && err == nil; alive() {
 		page, err = of.Deposits(ctx, page.Next, wire.MaxPage)
@@ -74,10 +84,5 @@ func (u *Uncredited) FindUnrecorded(ctx context.Context, of Lists, missing bitco
 			delete(unlisted, d.Coin)
 		}
 	}
-	for _, c := range slices.Backward(coins) {
-		if unlisted[c.Text()] && missing > 0 {
-			found, missing = append(found, c), missing-c.Amount
-		}
-	}
-	return found, err
+	return slices.DeleteFunc(slices.Clone(coins), func(c bitcoin.Coin) bool { return !unlisted[c.Text()] }), err
 }
