@@ -571,6 +571,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [The salvage's own list had a frozen deposit to credit](the-salvage-listed-a-frozen-deposit.md)
 - [`wallet close` took any objection for plan 7](any-objection-meant-plan-7.md)
 - [A salvage made a frozen coin spendable](a-salvage-thawed-a-coin.md)
+- [Folders that knew more or less of a deposit, in a salvage's move](folders-that-differ-on-a-deposit.md)
 
 ## Upgrades and releases
 

@@ -262,6 +262,12 @@ func (r Remains) Screens(n uint32, successor *charter.Charter) (screens, heirUns
 	return screens, false, nil
 }
 
+// BeganScreening reports whether a successor's treasury began with screen_deposits, and so freezes moves under any later policy.
+func (r Remains) BeganScreening(n uint32) (_ bool, err error) {
+	defer paged.Catch(&err)
+	return r.t.peek(n).beganScreening(), nil
+}
+
 // Epoch returns the last that the signer had applied. Epochs count on through all eras.
 func (r Remains) Epoch() uint64 { return r.t.group().epoch }
 

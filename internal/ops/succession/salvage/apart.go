@@ -89,14 +89,15 @@ func (m *Move) heirOf(c Coin) uint32 {
 var errUnscreened = errors.New("the group screens deposits, and the successor's policy lacks screen_deposits, so frozen ones could be spent or credited; found another that has it")
 
 // CheckApart fails if the move, or its successor, would mix an uncleared coin with others. A salvage's successor must screen
-// in treasury 0 if any old treasury did: only its charter tells that to a signer with no folder.
+// in treasury 0 if any old treasury did: only its charter tells that to a signer with no folder. It accepts the caution of
+// an operator who knows less, so that the one who knows least can begin a move that all will sign.
 func (m *Move) CheckApart(s *Screening, successor *charter.Charter) error {
 	if s.Any() && !m.passesOver && successor.Predecessor.Salvage != "" && !successor.Policy.ScreenDeposits {
 		return errUnscreened
 	}
 	for _, c := range m.coins {
 		switch r := m.routes[c.Outpoint]; {
-		case r == apartToFirst && !s.apart[c.Outpoint] && (successor.Predecessor.Salvage != "" || !s.screensIn(c.Treasury)):
+		case r == apartToFirst && !s.apart[c.Outpoint] && !(s.doubtable[c.Outpoint] && successor.Policy.ScreenDeposits):
 			return fmt.Errorf("the move sends the coin %s to treasury 0, and this signer knows of no reason; begin a new file here", c.Text())
 		case !s.apart[c.Outpoint]:
 		case r == mixed:

@@ -89,14 +89,14 @@ func UnspentElsewhere(ctx context.Context, node ledger.Node, present *bitcoin.Wa
 	for _, c := range change {
 		offer(c)
 	}
-	return eachDeposit(ctx, node.Watch(script), head, func(c Coin, _ ledger.Origin) { offer(c) })
+	return eachDeposit(ctx, node.Watch(script), head, func(c Coin, _ *ledger.Deposit) { offer(c) })
 }
 
-func eachDeposit(ctx context.Context, l ledger.Ledger, head uint64, each func(Coin, ledger.Origin)) error {
+func eachDeposit(ctx context.Context, l ledger.Ledger, head uint64, each func(Coin, *ledger.Deposit)) error {
 	return ledger.EachDeposit(ctx, l, head, func(d ledger.Deposit) {
 		for _, c := range d.Coins {
 			c.Address = d.Index
-			each(Coin{c, d.Treasury}, d.Origin())
+			each(Coin{c, d.Treasury}, &d)
 		}
 	})
 }

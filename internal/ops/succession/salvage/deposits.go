@@ -25,9 +25,9 @@ var DepositsFile = outfile.CSV("a salvage's list of deposits", depositColumns)
 func WriteDeposits(ctx context.Context, to io.Writer, l ledger.Ledger, members *charter.Committee, s *Screening) (count int, err error) {
 	out := bufio.NewWriter(to)
 	fmt.Fprintln(out, strings.Join(depositColumns, ","))
-	err = eachTrueDeposit(ctx, l, members.Charter, func(c Coin, from ledger.Origin) {
-		if c.Wallet() >= members.Open() && !s.isUncleared(c, from) {
-			fmt.Fprintf(out, "%d,%d,%d,%v,%d,%v\n", c.Treasury, c.place().Child(), c.Amount, c.TxID, c.Index, from)
+	err = eachTrueDeposit(ctx, l, members.Charter, func(c Coin, d *ledger.Deposit) {
+		if c.Wallet() >= members.Open() && !s.isUncleared(c, d) {
+			fmt.Fprintf(out, "%d,%d,%d,%v,%d,%v\n", c.Treasury, c.place().Child(), c.Amount, c.TxID, c.Index, d.Origin())
 			count++
 		}
 	})
@@ -35,19 +35,19 @@ func WriteDeposits(ctx context.Context, to io.Writer, l ledger.Ledger, members *
 }
 
 // eachTrueDeposit passes over the coins that the charter imports.
-func eachTrueDeposit(ctx context.Context, l ledger.Ledger, c *charter.Charter, each func(Coin, ledger.Origin)) error {
+func eachTrueDeposit(ctx context.Context, l ledger.Ledger, c *charter.Charter, each func(Coin, *ledger.Deposit)) error {
 	head, err := l.Head(ctx)
 	opening := 0
 	if err == nil {
-		err = eachDeposit(ctx, l, min(c.Opening.Position, head), func(Coin, ledger.Origin) { opening++ })
+		err = eachDeposit(ctx, l, min(c.Opening.Position, head), func(Coin, *ledger.Deposit) { opening++ })
 	}
 	if err != nil {
 		return err
 	}
-	return eachDeposit(ctx, l, head, func(c Coin, from ledger.Origin) {
+	return eachDeposit(ctx, l, head, func(c Coin, d *ledger.Deposit) {
 		opening--
 		if opening < 0 {
-			each(c, from)
+			each(c, d)
 		}
 	})
 }

@@ -22,7 +22,8 @@ import (
 //  1. One that the ledger shows to have gone back is uncleared.
 //  2. One that the signer's folder shows to have been credited is not.
 //  3. One that the folder shows to have been frozen is uncleared, and so is one that may have gone back, by the ledger.
-//  4. Any other, such as one that came while the group was dead, is uncleared if its treasury screens deposits.
+//  4. Any other, such as one that came while the group was dead, is uncleared if its treasury would have frozen it: it screens
+//     deposits, or it once began so and the coin may be a predecessor's move.
 //
 // Such a coin can't stay behind, since old coins keep the successor from resuming. apart.go says how it moves.
 
@@ -30,9 +31,11 @@ import (
 type Screening struct {
 	screens   []bool                    // by treasury; any later one is taken to be like the first
 	byFolder  []bool                    // the same, by the folder alone
+	began     []bool                    // whether it began with the setting
 	cleared   map[bitcoin.Outpoint]bool // has the coins with a record
 	uncleared []unclearedCoin
 	apart     map[bitcoin.Outpoint]bool
+	doubtable map[bitcoin.Outpoint]bool // further treasuries' cleared deposits, which another folder may take for uncleared
 
 	heirUnscreened map[uint32]bool // the treasuries whose heirs began with a policy that doesn't screen
 }
@@ -47,13 +50,14 @@ func ReadScreening(disk treasury.Remains, successor *charter.Charter) (Screening
 	s := Screening{cleared: map[bitcoin.Outpoint]bool{}, heirUnscreened: map[uint32]bool{}}
 	for n := range disk.KnownTreasuries() {
 		screens, heirUnscreened, err := disk.Screens(n, successor)
+		began, unread := disk.BeganScreening(n)
 		frozen := disk.EachScreenedOf(n, func(d treasury.Screened) { s.cleared[d.Outpoint] = false })
 		credited := disk.EachDepositOf(n, func(d treasury.Deposit) { s.cleared[d.Outpoint] = true }) // the released ones too
-		if err := cmp.Or(err, frozen, credited); err != nil {
+		if err := cmp.Or(err, unread, frozen, credited); err != nil {
 			return s, err
 		}
 		s.heirUnscreened[n] = heirUnscreened
-		s.byFolder = append(s.byFolder, screens)
+		s.byFolder, s.began = append(s.byFolder, screens), append(s.began, began)
 		s.screens = append(s.screens, screens || successor.Policy.ScreenDeposits) // the folder may have missed any treasury's vote
 	}
 	return s, nil
@@ -88,11 +92,15 @@ func (s *Screening) screensIn(n uint32) bool {
 	return s.screens[n]
 }
 
-func (s *Screening) isUncleared(c Coin, from ledger.Origin) bool {
+func (s *Screening) isUncleared(c Coin, d *ledger.Deposit) bool {
 	if cleared, recorded := s.cleared[c.Outpoint]; recorded {
 		return !cleared
 	}
-	return s.screensIn(c.Treasury) && from != ledger.Itself
+	if s.screensIn(c.Treasury) {
+		return d.Origin() != ledger.Itself
+	}
+	mayBeMoved := d.From == ledger.Predecessor && d.Hops == 0
+	return mayBeMoved && int(c.Treasury) < len(s.began) && s.began[c.Treasury]
 }
 
 // ReadLedger finds the uncleared deposits. It must follow the reading of the coins that it is to cover.
@@ -100,10 +108,12 @@ func (s *Screening) ReadLedger(ctx context.Context, record ledger.History, l led
 	if err := s.readReturns(ctx, record, c.Wallet().Script()); err != nil {
 		return err
 	}
-	s.uncleared, s.apart = nil, map[bitcoin.Outpoint]bool{}
-	return eachTrueDeposit(ctx, l, c, func(coin Coin, from ledger.Origin) {
-		if s.isUncleared(coin, from) {
-			s.uncleared, s.apart[coin.Outpoint] = append(s.uncleared, unclearedCoin{coin, from}), true
+	s.uncleared, s.apart, s.doubtable = nil, map[bitcoin.Outpoint]bool{}, map[bitcoin.Outpoint]bool{}
+	return eachTrueDeposit(ctx, l, c, func(coin Coin, d *ledger.Deposit) {
+		if s.isUncleared(coin, d) {
+			s.uncleared, s.apart[coin.Outpoint] = append(s.uncleared, unclearedCoin{coin, d.Origin()}), true
+		} else if coin.Treasury > 0 && d.Origin() != ledger.Itself {
+			s.doubtable[coin.Outpoint] = true
 		}
 	})
 }
@@ -149,7 +159,7 @@ func (m *Move) WriteFrozen(to io.Writer, s *Screening) (int, error) {
 			movedTo[in.Outpoint] = coin
 		}
 		uncleared := slices.ContainsFunc(t.Inputs, func(in bitcoin.Coin) bool { return s.apart[in.Outpoint] })
-		if !uncleared && (s.screensIn(t.Treasury) || m.passesOver) {
+		if !uncleared && (s.screensIn(t.Treasury) || m.passesOver || m.routes[t.Inputs[0].Outpoint] == apartToFirst) {
 			fmt.Fprintf(out, "cleared,%s,%d,,%d,,\n", coin, t.Treasury, t.Outputs[0].Amount)
 		}
 	}
