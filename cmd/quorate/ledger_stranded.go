@@ -50,17 +50,18 @@ func (f *treasuryFlags) loadEarlier(file string) (*directory.Treasury, error) {
 	if err != nil {
 		return nil, err
 	}
-	switch earlier, err := charter.Load(file); {
+	c, err := charter.Load(file)
+	switch earlier := (&directory.Treasury{Charter: c}); {
 	case err != nil:
 		return nil, err
-	case earlier.Fingerprint() == group.Charter.Fingerprint():
+	case c.Fingerprint() == group.Charter.Fingerprint():
 		return nil, usageError("%s is the present charter of %s; name the one that it replaced", file, group.Name)
-	case earlier.Address() != group.Charter.Address():
+	case c.Address() != group.Charter.Address():
 		return nil, usageError("%s has other keys than the charter of %s; name the directory of the group that was founded anew", file, group.Name)
-	case !earlier.OnBitcoin() || earlier.Deriver() == nil:
+	case !c.OnBitcoin() || earlier.Committee().Deriver() == nil:
 		return nil, usageError("%s has no deposit addresses on Bitcoin", file)
 	default:
-		return &directory.Treasury{Charter: earlier}, nil
+		return earlier, nil
 	}
 }
 
@@ -76,12 +77,12 @@ func (f *treasuryFlags) findStranded(ctx context.Context, earlier *directory.Tre
 	}
 	defer node.Close()
 	fmt.Fprintf(os.Stderr, "Searched %s. To look further, give --addresses.\n", describeSearch(searched, client.All))
-	wallet := earlier.Charter.Wallet()
+	wallet := earlier.Committee().Wallet()
 	totals, err := node.Totals(ctx, wallet.Script())
 	if err != nil {
 		return nil, err
 	}
-	err = salvage.UnspentElsewhere(ctx, node, earlier.Committee().Wallet(), totals.Head, func(c salvage.Coin) { coins = append(coins, c) })
+	err = salvage.UnspentElsewhere(ctx, node, wallet, totals.Head, func(c salvage.Coin) { coins = append(coins, c) })
 	return coins, err
 }
 
@@ -89,7 +90,7 @@ func printStranded(earlier *directory.Treasury, coins []salvage.Coin, asJSON boo
 	var sum bitcoin.Amount
 	for _, c := range coins {
 		at := bitcoin.Place{Treasury: c.Treasury, Index: c.Address}
-		address := bitcoin.FormatAddress(earlier.Charter.Network, earlier.Charter.Deriver().Script(at))
+		address := bitcoin.FormatAddress(earlier.Charter.Network, earlier.Committee().Deriver().Script(at))
 		if asJSON {
 			err = printJSON(map[string]any{
 				"coin": c.Text(), "stranded_amount": c.Amount, "treasury": at.Treasury, "address": address, "address_index": at.Child(),

@@ -97,7 +97,7 @@ func (m *Move) CheckApart(s *Screening, successor *charter.Charter) error {
 	}
 	for _, c := range m.coins {
 		switch r := m.routes[c.Outpoint]; {
-		case r == apartToFirst && !s.apart[c.Outpoint] && !(s.doubtable[c.Outpoint] && successor.Policy.ScreenDeposits):
+		case r == apartToFirst && !s.apart[c.Outpoint] && (!s.doubtable[c.Outpoint] || !successor.Policy.ScreenDeposits):
 			return fmt.Errorf("the move sends the coin %s to treasury 0, and this signer knows of no reason; begin a new file here", c.Text())
 		case !s.apart[c.Outpoint]:
 		case r == mixed:
