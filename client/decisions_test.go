@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
@@ -112,6 +114,56 @@ func TestMoreCancelsThanABatchTakesFreeNoneOfTheirOwn(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each cancel goes alone, as if it ended a batch. A held payment to an exempt address waits behind no other, and none behind it.
+func TestSortedCancelsFreeNoneOfTheirOwnBesideExemptAddresses(t *testing.T) {
+	exempt := 0
+	for seed := range uint64(12) {
+		calmly(t, nil, func(w *world) {
+			var open []decision
+			for _, asked := range w.holdMixedRequests(seed) {
+				if r := w.truth(asked.ID); r.Status == Received {
+					open = append(open, decision{Decision: cancels(r.ID)[0]})
+					if r.Address == coldAddress {
+						exempt++
+					}
+				}
+			}
+			require.EqualValues(w.T, len(open), w.summary().HeldRequests)
+			w.must(w.client.sortCancels(w.Context(), open))
+			for _, d := range open {
+				_, err := w.client.Cancel(w.Context(), d.ID)
+				require.NoError(w.T, err, "seed %d: %+v", seed, w.truth(d.ID))
+			}
+		})
+	}
+	require.NotZero(t, exempt)
+}
+
+var coldAddress = apitest.Address(2)
+
+// holdMixedRequests approves more than the volume limit or the funds cover, and then exempts the address of some.
+func (w *world) holdMixedRequests(seed uint64) (all []Withdrawal) {
+	const count = 100
+	rng, p := rand.New(rand.NewPCG(seed, 0)), w.group.Charter().Policy
+	p.ReviewAbove, p.Approvals, p.VolumeWindow = 2000, 1, time.Hour
+	p.VolumeLimit = []bitcoin.Amount{20_000, 500_000, 2_000_000}[seed%3]
+	w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &p})
+	var approvals []Decision
+	for i := range count {
+		asked := withdrawal(fmt.Sprint(i), 3000+rng.Int64N(min(int64(p.VolumeLimit), apitest.MaxAmount-3000)>>rng.IntN(4)))
+		if i > 5 && rng.Uint64N(4) <= seed/3%4 {
+			asked.Address, asked.Amount = coldAddress, []int64{30_000, apitest.MaxAmount}[min(rng.IntN(4), 1)]
+		}
+		all, approvals = append(all, asked), append(approvals, Decision{Verdict: Approving, Withdrawal: asked, Requester: chartertest.RequesterName})
+	}
+	w.submit(all...)
+	w.connect(Config{Key: w.group.Secrets.Keys[0].Identity}).DecideTogether(w.Context(), approvals)
+	p.Exempt = []string{coldAddress}
+	w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &p, Releases: charter.Sum{Requests: count, Amount: count * apitest.MaxAmount}})
+	w.submit(all[0]) // for the epochs in which the released ones are paid
+	return all
 }
 
 func TestADecisionThatTheKeyMayNotMakeHidesNoOther(t *testing.T) {
