@@ -702,3 +702,4 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A closed wallet's move had no payer](a-closed-wallets-move-had-no-payer.md)
 - [A gateway's bumps overtook its cancels](bumps-overtook-cancels.md)
 - [A status with a receipt never said why a request waits](python-never-said-why.md)
+- [Open bugs that had no test](open-bugs-that-had-no-test.md)

@@ -16,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"quorate/internal/lab/knownbug"
 )
 
 // filesUnder returns the contents of all files under a folder, by path.
@@ -144,13 +146,7 @@ func beginEra(d Disk) error {
 func TestARenewalKeepsTheLastWritesAndMakesFewSyncsInARow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, slow := vfs.NewCrashableMem(), new(atomic.Bool)
-		o := small(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			locked := strings.Contains(op.Path, "/current/state/") // a wait for the index's locks would stop the test's clock
-			if slow.Load() && !locked && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
-				time.Sleep(time.Second)
-			}
-			return nil
-		})))
+		o := small(t, syncingInASecond(disk, slow))
 		f, err := Open("/var/lib/data", o)
 		check(t, err)
 		for n := range earlierSteps {
@@ -174,6 +170,39 @@ func TestARenewalKeepsTheLastWritesAndMakesFewSyncsInARow(t *testing.T) {
 		}
 		check(t, errors.Join(err, f.Close()))
 	})
+}
+
+// At 100 ms each, 30 syncs take the 3 s for which an era's end may stop payments.
+func TestAnErasEndAndTheNextStartMakeFewSyncsInARow(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "syncs follow one another")
+	synctest.Test(t, func(t *testing.T) {
+		slow := new(atomic.Bool)
+		o := small(t, syncingInASecond(vfs.NewCrashableMem(), slow))
+		f, err := Open("/var/lib/data", o)
+		check(t, err)
+		check(t, step(f.State, 0))
+		synctest.Wait()
+		slow.Store(true)
+		began := time.Now()
+		check(t, f.Renew(o, beginEra))
+		f, err = Open("/var/lib/data", o)
+		check(t, err)
+		if syncs := time.Since(began) / time.Second; syncs > 30 {
+			t.Errorf("%d syncs follow one another", syncs)
+		}
+		check(t, f.Close())
+	})
+}
+
+func syncingInASecond(disk vfs.FS, slow *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		locked := strings.Contains(op.Path, "/current/state/") // a wait for the index's locks would stop the test's clock
+		if slow.Load() && !locked && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			time.Sleep(time.Second)
+		}
+		return nil
+	}))
 }
 
 // The process dies at each write of a renewal in turn, with and without a power loss.

@@ -9,22 +9,30 @@ import (
 
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
+	"quorate/internal/lab/knownbug"
 )
 
-// Signers 5 and 6 behave well in all but their soundings, which they send alike to everyone.
+// falsifySoundings has signers 5 and 6 behave well in all but their soundings, which they send alike to everyone.
+func (c *calm) falsifySoundings() {
+	const ms = time.Millisecond
+	c.setScript(func(from *node, _ int, m replica.Message) replica.Message {
+		s, ok := m.(order.Sounding)
+		if !ok || from.member < 5 {
+			return m
+		}
+		s.Trips = slices.Clone(s.Trips)
+		s.Trips[0], s.Trips[1], s.Trips[2] = 500*ms, 255*ms, 220*ms
+		return s
+	})
+}
+
 func TestTwoLiarsSoundingsDoNotSlowANearGroup(t *testing.T) {
 	const ms = time.Millisecond
 	took := func(lie bool) (time.Duration, bool) {
 		c := newCalm(t, 1, 1000)
-		c.setScript(func(from *node, to int, m replica.Message) replica.Message {
-			s, ok := m.(order.Sounding)
-			if !ok || !lie || from.member < 5 {
-				return m
-			}
-			s.Trips = slices.Clone(s.Trips)
-			s.Trips[0], s.Trips[1], s.Trips[2] = 500*ms, 255*ms, 220*ms
-			return s
-		})
+		if lie {
+			c.falsifySoundings()
+		}
 		for range 12 {
 			c.payNew(1)
 			c.play(200 * ms)
@@ -42,4 +50,21 @@ func TestTwoLiarsSoundingsDoNotSlowANearGroup(t *testing.T) {
 	lied, _ := took(true)
 	t.Log(honest, lied)
 	require.Less(t, lied, 3*honest)
+}
+
+func TestTwoLiarsSoundingsDoNotSlowADistantGroup(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "beside liars, the longest wait is")
+	longest := func(lie bool) time.Duration {
+		c := newCalm(t, 1, 1000)
+		c.place("uniform")
+		if lie {
+			c.falsifySoundings()
+		}
+		c.longestWait(0, 200, 20*time.Millisecond)
+		return c.longestWait(0, 50, 20*time.Millisecond)
+	}
+	if honest, lied := longest(false), longest(true); lied > 2*honest {
+		t.Errorf("beside liars, the longest wait is %v, and otherwise %v", lied, honest)
+	}
 }

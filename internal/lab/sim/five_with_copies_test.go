@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,6 +61,44 @@ func TestFivePayThoughTwoOfTheirBackupsFail(t *testing.T) {
 	c.nodes[0].vault.Err, c.nodes[1].vault.Err = errVault, errVault
 	if _, paid := c.pay(); !paid {
 		t.Errorf("nothing is paid, and one of them says %q (%v)", c.report(0).Detail, c.Err)
+	}
+}
+
+// Their lapses are on record, but neither can check its disk against its backup.
+func TestFivePayThoughTwoOfThemStartWithoutTheirBackups(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `nothing is paid, and one of them says "level with 3 of the 4 witnesses needed" \(<nil>\)`)
+	c := newBacked(t)
+	c.stall(c.nodes[:2], false)
+	c.payNew(1)
+	c.keepDown(0, 1, 5, 6)
+	c.bringUp(0, 1)
+	if _, paid := c.pay(); !paid {
+		t.Errorf("nothing is paid, and one of them says %q (%v)", c.report(0).Detail, c.Err)
+	}
+}
+
+// Signer 1's lapse takes signer 0's new backup, whose first save meets the page. No scrub runs here.
+func TestFivePayThoughANewBackupMeetsAWrongPageThatReadsWell(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `nothing is paid, and it says "waiting for its backup" \(<nil>\)`)
+	c := newBacked(t)
+	c.payUntil(uint64(2 * c.limits.CheckpointEpochs))
+	c.keepDown(5, 6)
+	n := c.nodes[0]
+	n.shutDown()
+	key := n.pages()[0]
+	page := slices.Clone(n.disk.Synced(key))
+	page[len(page)-1] ^= 1
+	var batch store.Batch
+	batch.Set(key, page)
+	must(errors.Join(n.disk.State.Write(&batch), n.disk.State.Sync()))
+	c.rotten, n.badPages = true, true
+	clear(n.vault.Objects)
+	c.nodes[1].vault.Err = errVault
+	c.bringUp(0)
+	if _, paid := c.pay(); !paid {
+		t.Errorf("nothing is paid, and it says %q (%v)", c.report(0).Detail, c.Err)
 	}
 }
 
