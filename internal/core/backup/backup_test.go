@@ -118,6 +118,7 @@ func (s *signer) nextRound() {
 }
 
 func (s *signer) advance() {
+	s.must(s.stream.Date(s.now, func(*Last) (bool, error) { return false, nil }))
 	jobs, err := s.stream.Advance(s.now, s)
 	s.must(err)
 	s.jobs = append(s.jobs, jobs...)

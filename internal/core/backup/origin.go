@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"quorate/internal/base/codec"
 	"quorate/internal/base/objects"
@@ -44,6 +45,24 @@ func (p Place) isCopy(ctx context.Context, e *entry) (here objects.Identity, _ b
 	here, err = p.Store.Identify(ctx, logKind)
 	origin := e.facts[factOrigin]
 	return here, origin != nil && !decodeOrigin(origin).Is(here), err
+}
+
+// Date must come before [Stream.Found] and [Stream.Advance]. If the store is not the one that the disk last wrote to, one of the
+// two is old. The caller tells by the store's last entry whether it is the disk. An error is the disk's.
+func (s *Stream) Date(now time.Time, isLater func(*Last) (bool, error)) error {
+	r := s.run
+	if r == nil || !r.unknown {
+		return nil
+	}
+	later, err := isLater(r.found)
+	if err != nil {
+		return err
+	} else if !later {
+		s.fail(now, logLane, errEarlierFolder)
+		return nil
+	}
+	r.unknown = false
+	return s.notePlace(r)
 }
 
 // notePlace has the disk remember the run's store. It must come before the first whole entry.

@@ -78,6 +78,7 @@ func TestAnOriginDoesNotHoldForAPlaceThatAnEarlierReleaseNoted(t *testing.T) {
 	s.must(disk.Facts.Put(s.at(root + ".first").facts(objects.Identity{Name: "first"})))
 	s.must(disk.Facts.Put(store.Changes{factPlace: s.place.hash()}))
 	stream, _ := NewStream(s.place, s.stream.key, disk.Disk, 0)
-	_, err := s.place.survey(t.Context(), stream.used, stream.origin)
+	found, err := s.place.survey(t.Context(), stream.used, stream.origin)
 	require.NoError(t, err)
+	require.False(t, found.unknown)
 }

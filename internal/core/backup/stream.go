@@ -260,7 +260,7 @@ func (s *Stream) Advance(now time.Time, src Source) (jobs []*Job, err error) {
 	if err := s.noteLossy(); err != nil {
 		return nil, err
 	}
-	if r := s.run; r != nil && r.next > 0 && !r.open {
+	if r := s.run; r != nil && r.next > 0 && !r.open && !r.unknown {
 		if err := s.open(now, src); err != nil {
 			return nil, err
 		}

@@ -101,7 +101,7 @@ func EraIn(ctx context.Context, s objects.Store) (_ []byte, unreadable error) {
 
 // Found returns the last entry of a backup that the stream has read and not yet taken over, or nil.
 func (s *Stream) Found() *Last {
-	if s.run == nil || s.run.open {
+	if s.run == nil || s.run.open || s.run.unknown {
 		return nil
 	}
 	return s.run.found

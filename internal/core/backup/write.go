@@ -20,9 +20,10 @@ type surveyed struct {
 	last    *entry // see [Place.witness]
 	found   *Last  // of that
 	bearing *saved // see [Place.bearsBridge]
+	unknown bool   // it is not the store that the disk last wrote to, nor new, nor a copy of that: see [Stream.Date]
 }
 
-// survey takes the disk's factOrigin. Another store may have taken that one's place only if it is new, or a copy of it.
+// survey takes the disk's factOrigin.
 func (p Place) survey(ctx context.Context, used bool, origin []byte) (s surveyed, err error) {
 	if err := p.Store.Prepare(ctx, used, append([]string{logKind, archiveKind}, stateKinds...)...); err != nil {
 		return s, err
@@ -45,9 +46,8 @@ func (p Place) survey(ctx context.Context, used bool, origin []byte) (s surveyed
 		return s, err
 	}
 	s.last.records, s.found = nil, lastOf(s.last)
-	if was := decodeOrigin(origin); used && origin != nil && !was.Is(s.store) && !was.Is(decodeOrigin(s.last.facts[factOrigin])) {
-		return s, errEarlierFolder
-	}
+	was := decodeOrigin(origin)
+	s.unknown = used && origin != nil && !was.Is(s.store) && !was.Is(decodeOrigin(s.last.facts[factOrigin]))
 	return s, nil
 }
 

@@ -40,7 +40,10 @@ type Backup struct {
 	// when its stores fail. It is off by default, since such a backup falls behind unseen, and then shows no rollback. See
 	// journal/backup-never-behind.md.
 	Optional bool
-	Facts    []store.Fact // the owner's own
+	// Proven says that this process has just left the era before, in which it was level with intact peers. So its disk
+	// has not gone back, whether or not the backup can be read.
+	Proven bool
+	Facts  []store.Fact // the owner's own
 }
 
 // backing decides whether the member waits for its backup.

@@ -28,6 +28,8 @@ type rollbackCheck struct {
 	last    *backup.Last // its last entry, until the stream has taken it over
 	ahead   error        // says what that has, and the disk lacks
 
+	wroteUpTo uint64 // the disk's reach at its start, or when it last wrote to its backup
+
 	// These are of the reading by a member that spares its backup.
 	busy, answered bool
 	answer         *backup.Last
@@ -41,8 +43,14 @@ func (m *Member) checkRollback(now time.Time) {
 	if b.stream == nil || m.state == nil {
 		return
 	}
+	if c.askedAt.IsZero() || b.stream.Begun() {
+		c.wroteUpTo = m.state.reach()
+	}
 	if c.askedAt.IsZero() {
 		c.askedAt = now
+	}
+	if !b.spares() && !m.OK(b.stream.Date(now, m.isLater)) {
+		return
 	}
 	heard, ahead := c.heard, c.ahead != nil
 	switch found := b.stream.Found(); {
@@ -92,13 +100,9 @@ func (s *State) lacks(last *backup.Last) error {
 	if last == nil {
 		return nil
 	}
-	era, err := DecodeEra(last.Facts[store.Era])
-	reach := max(s.order.Last()+1, s.order.Frontier().Reach()+settlingRounds)
-	switch own := s.parser.Era.Number; {
-	case err != nil || era.Number > own:
-		return errors.New("it is of a later era than this data folder")
-	case era.Number == own && last.Round > reach: // an earlier era's order may have run past its end
-		return fmt.Errorf("it goes up to round %d, and this data folder ends before %d", last.Round, reach)
+	era, err := s.checkReach(last, s.reach())
+	if err != nil {
+		return err
 	}
 	t, traces := s.machine.(Tracer)
 	tr := s.readTrace(last)
@@ -113,6 +117,30 @@ func (s *State) lacks(last *backup.Last) error {
 		return nil
 	}
 	return errors.New("it has requests, payments or changes of rules that this data folder lacks")
+}
+
+// reach returns the last round in which the member may have signed a block, by its disk.
+func (s *State) reach() uint64 {
+	return max(s.order.Last()+1, s.order.Frontier().Reach()+settlingRounds)
+}
+
+// checkReach returns a backup's era, and fails if the backup goes beyond a round of the member's era.
+func (s *State) checkReach(last *backup.Last, reach uint64) (Era, error) {
+	era, err := DecodeEra(last.Facts[store.Era])
+	switch own := s.parser.Era.Number; {
+	case err != nil || era.Number > own:
+		return era, errors.New("it is of a later era than this data folder")
+	case era.Number == own && last.Round > reach: // an earlier era's order may have run past its end
+		return era, fmt.Errorf("it goes up to round %d, and this data folder ends before %d", last.Round, reach)
+	}
+	return era, nil
+}
+
+// isLater reports whether a store that the disk doesn't know was written after the one that it does. Peers may have
+// brought the disk further since.
+func (m *Member) isLater(last *backup.Last) (bool, error) {
+	_, beyond := m.state.checkReach(last, m.backing.rollback.wroteUpTo)
+	return beyond != nil || m.state.lacks(last) != nil, m.Err()
 }
 
 // CheckAgainstBackup fails if the member has a backup, and that doesn't show its disk to be the latest. Like
@@ -158,7 +186,12 @@ func (c *rollbackCheck) problem() error {
 
 // unchecked reports whether the member's disk may have been rolled back, for all that its backup and its peers have shown.
 func (b *backing) unchecked() bool {
-	return b.unread() && !b.spares() && b.recovery.stage == Levelling
+	return b.unread() && !b.cfg.Backup.Proven && !b.spares() && b.recovery.stage == Levelling
+}
+
+// Proven is for [Backup.Proven], and may be called once the member is closed.
+func (m *Member) Proven() bool {
+	return m.recovery.stage > Levelling && m.backing.rollback.ahead == nil
 }
 
 func (b *backing) unread() bool { return b.stream != nil && !b.cfg.Backup.Optional && !b.rollback.read }

@@ -1,12 +1,15 @@
 package group
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/objects"
+	"quorate/internal/base/objects/objectstest"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 )
@@ -46,6 +49,48 @@ func TestAMemberNeverGoesOnWhileItsBackupIsAheadOfItsDisk(t *testing.T) {
 			t.Errorf("%s: it goes on, and says %q", name, b.Unbacked())
 		}
 	}
+}
+
+// renamed is a store that has taken another's place.
+type renamed struct{ *objectstest.Memory }
+
+func (renamed) Identify(context.Context, string) (objects.Identity, error) {
+	return objects.Identity{Name: "its replacement"}, nil
+}
+
+func TestADiskFromBeforeItsStoreWasReplacedIsOlderThanThatStore(t *testing.T) {
+	b := foundedBacked(t, 0)
+	b.needsBackup()
+	later := Backup{Store: renamed{objectstest.NewMemory()}}
+	b.rolledBack(later)
+	b.open(0, later).play(time.Minute)
+	require.Contains(t, b.Unbacked(), "is ahead")
+	require.False(t, b.backing.covers())
+}
+
+func TestAnOldDiskTakesItsLaterStoreOverThoughItCaughtUpFirst(t *testing.T) {
+	b := foundedBacked(t, 0)
+	b.needsBackup()
+	later := Backup{Store: renamed{objectstest.NewMemory()}}
+	b.rolledBack(later)
+	b.stalled = true
+	o := b.open(0, later).State().order
+	for o.Next() <= 100 {
+		o.Adopt(order.Epoch{Round: o.Next()})
+	}
+	o.Abstain(100)
+	b.stalled = false
+	b.play(time.Minute)
+	require.Empty(t, b.Unbacked())
+}
+
+func TestAnEarlierStoreBearsNoDiskOut(t *testing.T) {
+	b := foundedBacked(t, 0)
+	b.needsBackup()
+	b.open(0, Backup{Store: renamed{objectstest.NewMemory()}}).needsBackup()
+	b.open(0, Backup{Store: b.objects}).play(time.Minute)
+	require.Contains(t, b.Unbacked(), "an earlier backup")
+	require.True(t, b.backing.unchecked())
 }
 
 func TestALapsedMemberWaitsOnlyBrieflyForABackupThatHangs(t *testing.T) {

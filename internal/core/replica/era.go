@@ -148,6 +148,9 @@ func (r *Replica) leave() {
 	}
 }
 
+// Proven is [group.Member.Proven].
+func (r *Replica) Proven() bool { return r.member.Proven() }
+
 // Begin is [group.Begin], for a replica that was [Replica.Leaving] and has closed without an error.
 func (r *Replica) Begin(disk store.Disk) error {
 	era, ok := r.nextEra()

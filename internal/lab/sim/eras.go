@@ -117,8 +117,9 @@ func (p *process) leave() {
 	hook := n.disk.Hook
 	n.kill()
 	n.followConversion()
-	n.disk.Hook = hook
+	n.disk.Hook, n.proven = hook, p.replica.Proven()
 	n.start()
+	n.proven = false
 	w.vigil.follow(p)
 }
 

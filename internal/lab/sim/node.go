@@ -54,6 +54,7 @@ type node struct {
 	syncing   syncing
 	keptDown  bool
 	starts    int
+	proven    bool // see [group.Backup.Proven]
 
 	unsound    bool          // its disk is old or empty, and it has not recovered since
 	misreads   bool          // it will misread the next batch, as another version of the program might
@@ -154,9 +155,11 @@ func (p *process) config() replica.Config {
 	w, n := p.w, p.node
 	limits := w.limits
 	limits.LendFrom = cmp.Or(limits.LendFrom, p.lendFrom())
+	backup := n.backupConfig()
+	backup.Proven = n.proven
 	return replica.Config{
 		Committee: n.known, Identity: n.keys.Identity, Incarnation: p.life, Uptime: p.uptime, HasKey: w.isLoaded,
-		Workers: 1, Limits: limits, Backup: n.backupConfig(), LiftHalt: n.liftHalt, Log: slog.New(slog.DiscardHandler),
+		Workers: 1, Limits: limits, Backup: backup, LiftHalt: n.liftHalt, Log: slog.New(slog.DiscardHandler),
 	}
 }
 

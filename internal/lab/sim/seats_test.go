@@ -43,6 +43,15 @@ func TestAGroupComesBackFromTheBackupsOfSevenNewOperators(t *testing.T) {
 	require.NoError(t, c.Err)
 }
 
+func TestASeatChangesThoughThreeOthersBackupsAreOutOfReach(t *testing.T) {
+	t.Parallel()
+	c := newBacked(t)
+	c.stall(c.nodes[:3], false)
+	c.payNew(1)
+	c.replace(6, willing)
+	c.payNew(1)
+}
+
 func TestAPowerCutAtAnyMomentOfAChangeLosesNothing(t *testing.T) {
 	t.Parallel()
 	before := 0

@@ -75,6 +75,7 @@ type Signer struct {
 	damagedAt atomic.Int64 // see [Health.DamagedAt]
 	reopened  bool         // a sign of damage has gone unexplained in this run: see faults.go
 
+	proven  bool   // see [group.Backup.Proven]; only the next life may count on it
 	keptEra uint64 // of the members in the folder's [ErasFile]
 	reading bool   // it is for [ReadRemains], and stays in its disk's era
 
