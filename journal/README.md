@@ -377,6 +377,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Keeping `make test` to a few minutes](test-time.md)
 - [Three failing seeds, and checks that were too weak](three-seeds-and-weak-checks.md)
 - [Where the manual had only been reworded](stronger-statements.md)
+- [Which of the added limits are bugs](limits-or-bugs.md)
 - [Four more seeds, with known causes](four-more-seeds.md)
 - [Fourteen failing seeds](fourteen-seeds.md)
 - [Two slow cases that had no test](late-looks-and-returns.md)
