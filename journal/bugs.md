@@ -705,3 +705,4 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Open bugs that had no test](open-bugs-that-had-no-test.md)
 - [A newer backup passed for an earlier one](a-newer-backup-passed-for-an-earlier-one.md)
 - [An era's end forgot what the process had checked](an-eras-end-forgot-what-was-checked.md)
+- [The floor held a request for good](the-floor-held-a-request-for-good.md)

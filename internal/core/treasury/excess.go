@@ -7,9 +7,12 @@ import "quorate/internal/base/bitcoin"
 // their funds.
 
 // reachFloor follows [account.setRate]. If no request could be paid at the floor, all keep their claims and their old rate.
+// So do those that were admitted under a higher volume limit: once held, they would be judged by the lower one, and might never fit.
 func (a *account) reachFloor() {
 	floor := a.agreed.market.floor.rate
-	if a.nodesTake(a.rate) || !a.nodesTake(a.wantedRate()) || a.paused() || !a.agreed.has(floorHoldsExcess) || !a.bearsAny(floor) {
+	if a.nodesTake(a.rate) || !a.nodesTake(a.wantedRate()) || a.paused() || !a.agreed.has(floorHoldsExcess) {
+		return
+	} else if a.limited() && a.outlimited() || !a.bearsAny(floor) {
 		return
 	}
 	a.holdExcess(floor)

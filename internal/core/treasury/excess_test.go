@@ -122,6 +122,20 @@ func TestOneRequestTooManyForTheVolumeLimitHoldsUpNoOther(t *testing.T) {
 	require.EqualValues(t, 20, confirmed(w))
 }
 
+func TestARequestFromBeforeTheLimitWasLoweredIsPaidOnceTheFloorHasFallen(t *testing.T) {
+	for _, plan := range []int{7, 8} {
+		w := gatheringUnder(plan, 1e8, limitTo(50e6, time.Second))
+		require.Empty(t, code(answer(w, "large", 5e6)))
+		require.Empty(t, code(answer(w, "small", 100_000)))
+		setPolicy(w, func(p *charter.Policy) { p.VolumeLimit = 1e6 })
+		gatherUntilTheFloorIs(t, w, 2, nil)
+		require.Contains(t, w.First().BelowFloor(), "volume limit")
+		w.FeeRate = 1
+		runFor(w, 4*windowEpochs)
+		require.EqualValues(t, 2, confirmed(w), "under plan %d", plan)
+	}
+}
+
 // watchDust is [watchFloor] for the dust limit that all members quote.
 func watchDust(t *testing.T, w *treasurytest.World, scale *bitcoin.Amount) {
 	earlier := w.Planned
