@@ -706,3 +706,4 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A newer backup passed for an earlier one](a-newer-backup-passed-for-an-earlier-one.md)
 - [An era's end forgot what the process had checked](an-eras-end-forgot-what-was-checked.md)
 - [The floor held a request for good](the-floor-held-a-request-for-good.md)
+- [An era's end in an outage of the ledger stops new requests](an-eras-end-in-a-ledger-outage.md)

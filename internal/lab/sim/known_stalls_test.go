@@ -10,6 +10,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/group"
 	"quorate/internal/core/replica"
+	"quorate/internal/core/request"
 	"quorate/internal/lab/knownbug"
 )
 
@@ -62,5 +63,25 @@ func TestAPaymentOnOldCoinsOutlivesAnOutageAfterAKeyIsLost(t *testing.T) {
 		totals := c.nodes[2].process.replica.Status().Overview.Totals
 		require.NotZero(t, totals.Confirmed)
 		require.EqualValues(t, 2, totals.Confirmed, "only the later payment is confirmed")
+	}
+}
+
+// All seven have read the ledger, and none stops. But each begins the next era as it would after a start.
+func TestRequestsAreTakenThoughAnEraEndsWhileTheLedgerIsDown(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "in era 1, no request is acknowledged")
+	c := newCalm(t, 1, 100)
+	c.expectPayment()
+	c.stopLedger()
+	for range 2 {
+		v := c.newRequest()
+		v.amount = 50_000
+		for range 5 {
+			c.chase()
+			c.play(time.Second)
+		}
+		require.NoError(t, c.Err)
+		require.NotEqual(t, request.Unknown, v.status, "in era %d, no request is acknowledged", len(c.eras))
+		c.endEra()
 	}
 }
