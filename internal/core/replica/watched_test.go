@@ -10,6 +10,7 @@ import (
 	"quorate/internal/core/plan/plantest"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/lab/knownbug"
 )
 
 func manyBalances(t testing.TB, treasuries int) (*treasurytest.World, *balances) {
@@ -56,6 +57,23 @@ func TestReadsByManyKeysLeaveAnothersFigures(t *testing.T) {
 
 func TestReadsByThousandsOfKeysLeaveAnothersFigures(t *testing.T) {
 	crowdBalances(t, 2*maxWatched, 2*maxWatched)
+}
+
+// A command reads treasury 1's balance, and before its second question the same key reads many more.
+func TestReadsOfManyBalancesLeaveTheSameKeysOtherFigures(t *testing.T) {
+	knownbug.Expect(t, "after 1024 others, its figures are gone")
+	for _, others := range []uint32{maxWatched - 1, maxWatched} {
+		w, bs := manyBalances(t, int(others)+2)
+		epoch := w.Summary().Epoch
+		for n := range 1 + others {
+			bs.watch(start, readerKey(0), 1+n)
+		}
+		w.Step()
+		bs.note(start)
+		if _, err := bs.at(1, epoch); err != nil {
+			t.Fatalf("after %d others, its figures are gone: %v", others, err)
+		}
+	}
 }
 
 func TestBesideThousandsOfKeysANewcomerGetsItsFiguresAndAFloodGetsNoMore(t *testing.T) {
