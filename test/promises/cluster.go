@@ -48,6 +48,7 @@ type cluster struct {
 	net       *network
 	running   [allNodes]*process
 	disks     []disk // by signer, with --disks
+	soak      bool
 
 	program       string // under test
 	vectorSigners int    // the first so many, once they run it
@@ -76,7 +77,7 @@ func runLocal(ctx context.Context, o options) error {
 // withCluster runs a new cluster until use returns. The logs stay, and the data doesn't.
 func withCluster(ctx context.Context, o options, use func(*cluster) error) (err error) {
 	c := &cluster{dir: filepath.Join(o.out, "cluster"), logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay, o.linkMbits), vectorSigners: o.vectorSigners}
-	c.program, c.liars = o.program, o.liars
+	c.program, c.liars, c.soak = o.program, o.liars, o.soak
 	if o.disks {
 		c.disks = make([]disk, signers)
 	}
@@ -138,7 +139,7 @@ func (c *cluster) found(ctx context.Context, coins int) error {
 		if err := quorate(ctx, c.programs[signer], "init", "--config", c.config(signer)); err != nil {
 			return err
 		}
-		if c.disks == nil {
+		if !c.hasBackups() {
 			continue
 		}
 		if err := quorate(ctx, c.program, "backup", "init", "--config", c.config(signer)); err != nil {
@@ -153,6 +154,8 @@ func (c *cluster) found(ctx context.Context, coins int) error {
 	}
 	return err
 }
+
+func (c *cluster) hasBackups() bool { return c.disks != nil || c.soak }
 
 func (c *cluster) size() int {
 	if c.liars {
@@ -220,10 +223,13 @@ func (c *cluster) configure(signer int) error {
 
 func (c *cluster) writeConfig(signer int) error {
 	config := fmt.Sprintf(signerConfig, signer, loopback(c.port(signer)), loopback(c.port(signer)+1), memberOf(signer))
-	if c.liars {
+	if c.liars || c.soak {
 		config = fmt.Sprintf("admin.listen = %q\n", c.admin(signer)) + config
 	}
-	if c.disks != nil {
+	if c.soak {
+		config = soakConfig + config
+	}
+	if c.hasBackups() {
 		config = fmt.Sprintf("backup = %q\n", filepath.Base(c.store(signer))) + config
 	}
 	if signer < c.vectorSigners && c.programs[signer] == c.program {

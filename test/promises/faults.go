@@ -153,7 +153,7 @@ func (f *faults) inject() error {
 			deck = f.withWalletChanges(f.withSeatChanges(deck, true))
 		}
 		f.upgradeSome()
-		deck[0](f, f.random.Perm(len(f.api.signers)))
+		deck[0](f, f.order())
 		f.repair()
 	}
 	if f.owedChange != nil && f.seatedEra == 0 && f.err == nil && f.ctx.Err() == nil {
@@ -315,6 +315,7 @@ func (f *faults) each(action string, victims []int, do func(node int) error) {
 func (f *faults) start(victims []int) { f.each("start or wake", victims, f.cluster.start) }
 
 func (f *faults) kill(victims []int) {
+	victims = f.spare(victims)
 	f.rec.note(kindFault, fmt.Sprint("kill ", victims))
 	f.must(f.cluster.kill(victims...))
 }

@@ -32,7 +32,7 @@ type options struct {
 	program, dir, treasury, out   string
 	upgradeFrom, damage           string
 	liars, copies, disks          bool
-	screening, bitcoin            bool
+	screening, bitcoin, soak      bool
 	logFlips                      int
 	rate, coins, shareUpTo, flips int
 	treasuries, eras              int
@@ -64,6 +64,7 @@ func main() {
 	flag.BoolVar(&o.disks, "disks", false, "without --dir: give the signers backups, and in place of the usual faults lose, slow and fill their disks")
 	flag.IntVar(&o.treasuries, "treasuries", 0, "in place of the usual load, race payments, cancels and approvals in this many treasuries, and check their deposits and statements")
 	flag.BoolVar(&o.screening, "screening", false, "with --treasuries: some screen their deposits, which are released or sent back")
+	flag.BoolVar(&o.soak, "soak", false, "with --screening: add backups, volume limits and the least memory, and never restart the last signer")
 	flag.BoolVar(&o.bitcoin, "bitcoin", false, "in place of the usual load and faults, bump payments and list unconfirmed deposits on btcd; run it inside the project's module")
 	flag.IntVar(&o.eras, "eras", 0, "have the operators end at least this many eras, beside the faults")
 	flag.IntVar(&o.seats, "seats", 0, "without --dir: change a seat after every two episodes, first in this `way` of three")
@@ -114,6 +115,10 @@ func main() {
 	otherFaults := o.dir != "" || o.upgradeFrom != "" || o.liars || o.copies || o.disks || o.absence > 0 || o.logFlips+o.eras+o.seats+o.wallets > 0
 	if o.screening && (otherFaults || o.treasuries < 4) || o.bitcoin && (otherFaults || o.treasuries > 0) {
 		fmt.Fprintln(os.Stderr, "give --screening only with four --treasuries or more and the usual faults, and --bitcoin with no other load or faults")
+		os.Exit(2)
+	}
+	if o.soak && !o.screening {
+		fmt.Fprintln(os.Stderr, "give --soak only with --screening")
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -129,9 +129,15 @@ func (t *tenants) policy(treasury, addresses int) string {
 	text := fmt.Sprintf("version = 1\naddresses = %d\nreview_above = %d\n", addresses, reviewAbove)
 	list := func(role, name string) {
 		text += fmt.Sprintf("[[%s]]\nname = %q\nkey = \"%x\"\n", role, name, t.keys[name].Public())
+		if t.soak && role == "requester" {
+			text += soakLimit
+		}
 	}
 	if t.screening && screens(treasury) {
 		text += "screen_deposits = true\n"
+	}
+	if t.soak {
+		text += soakWindow + soakLimit
 	}
 	if shares(treasury) {
 		text += "share_up_to = 5\nshare_wait = \"300ms\"\n"
