@@ -707,3 +707,4 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [An era's end forgot what the process had checked](an-eras-end-forgot-what-was-checked.md)
 - [The floor held a request for good](the-floor-held-a-request-for-good.md)
 - [An era's end in an outage of the ledger stops new requests](an-eras-end-in-a-ledger-outage.md)
+- [The benchmark voted on every treasury](the-benchmark-voted-on-every-treasury.md)

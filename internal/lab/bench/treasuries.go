@@ -23,7 +23,7 @@ func (r *run) locate(treasury int) (*group, uint32) {
 // spread says which deposit address each coin goes to. The zero value has none.
 type spread struct {
 	addresses []uint32 // by treasury
-	used      []uint32 // how many of those the workload's coins reach
+	planned   []int64  // the workload's coins
 	coins     []int64  // given out so far
 }
 
@@ -32,21 +32,20 @@ func newSpread(w *workload.Workload, addresses int64) (s spread, err error) {
 	if addresses == 0 {
 		return s, nil
 	}
-	s = spread{make([]uint32, w.Treasuries), make([]uint32, w.Treasuries), make([]int64, w.Treasuries)}
+	s = spread{make([]uint32, w.Treasuries), make([]int64, w.Treasuries), make([]int64, w.Treasuries)}
 	var total, sum, given int64
 	for row, err := range w.AllCoins {
 		if err != nil {
 			return s, err
 		}
-		s.coins[row.Treasury] += row.Count
+		s.planned[row.Treasury] += row.Count
 		total += row.Count
 	}
-	for t, coins := range s.coins {
+	for t, coins := range s.planned {
 		sum += coins
 		upTo := int64(float64(sum) / float64(max(total, 1)) * float64(addresses))
-		s.addresses[t], s.used[t], given = uint32(upTo-given), uint32(min(upTo-given, coins)), upTo
+		s.addresses[t], given = uint32(upTo-given), upTo
 	}
-	clear(s.coins)
 	return s, nil
 }
 
@@ -55,7 +54,29 @@ func (s spread) of(treasury int) (watched, used uint32) {
 	if s.addresses == nil {
 		return 0, 0
 	}
-	return s.addresses[treasury], s.used[treasury]
+	return s.addresses[treasury], uint32(min(int64(s.addresses[treasury]), s.planned[treasury]))
+}
+
+// fit takes what a group's treasuries already watch, and returns what some must watch instead. Both go by their numbers there,
+// which treasuryOf turns into the workload's. Thousands of votes take many minutes, so if the
+// group has enough addresses in all, the coins follow its division of them.
+func (s spread) fit(watched []uint32, treasuryOf func(number uint32) int) (raised map[uint32]uint32) {
+	raised = map[uint32]uint32{}
+	var spare int64
+	for number, has := range watched {
+		wants := s.addresses[treasuryOf(uint32(number))]
+		spare += int64(has) - int64(wants)
+		if has < wants {
+			raised[uint32(number)] = wants
+		}
+	}
+	if spare < 0 || len(raised) == 0 {
+		return raised
+	}
+	for number, has := range watched {
+		s.addresses[treasuryOf(uint32(number))] = has
+	}
+	return nil
 }
 
 // next returns the index of the address for a treasury's next coin.
@@ -76,10 +97,24 @@ func (r *run) createTreasuries(ctx context.Context, dir string) error {
 			return err
 		}
 		defer board.Close()
-		count := (r.Workload.Treasuries - place + len(r.groups) - 1) / len(r.groups)
-		return board.Grow(ctx, uint32(count), func(number uint32) *charter.Policy {
+		count := uint32((r.Workload.Treasuries - place + len(r.groups) - 1) / len(r.groups))
+		treasuryOf := func(number uint32) int { return int(number)*len(r.groups) + place }
+		if r.spread.addresses != nil {
+			watched, err := board.Watched(ctx, count)
+			if err != nil {
+				return err
+			}
+			raised := r.spread.fit(watched, treasuryOf)
+			if len(raised) > 1 { // a new group has one treasury
+				r.Log.Info("voting for more addresses", "treasuries", len(raised))
+			}
+			if err := board.Watch(ctx, raised); err != nil {
+				return err
+			}
+		}
+		return board.Grow(ctx, count, func(number uint32) *charter.Policy {
 			p := g.Charter.Policy
-			p.Addresses, _ = r.spread.of(int(number)*len(r.groups) + place)
+			p.Addresses, _ = r.spread.of(treasuryOf(number))
 			return &p
 		})
 	})

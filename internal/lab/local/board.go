@@ -60,43 +60,59 @@ func openBoard(dir string, t *directory.Treasury, leaver int) (*Board, error) {
 // Close ends the board's connections.
 func (b *Board) Close() { b.client.Close() }
 
-// Most treasuries that exist need only a read of their rules. A signer queues no more than four of one operator's approvals.
+// A block has room for only four approvals, so votes gain little from being side by side.
 const readsAtOnce, votesAtOnce = 128, 4
 
-// Grow creates treasuries until the group has count of them. Those that it has already come to watch as many addresses as
-// their policyOf, and otherwise keep their own policy.
+// Grow creates treasuries until the group has count of them.
 func (b *Board) Grow(ctx context.Context, count uint32, policyOf func(number uint32) *charter.Policy) error {
-	group, err := b.client.Treasury(client.All).RulesInForce(ctx)
-	if err != nil {
-		return err
-	}
-	votes, voting := errgroup.WithContext(ctx)
-	votes.SetLimit(readsAtOnce)
-	turns := make(chan struct{}, votesAtOnce)
-	for n := range min(count, group.Treasuries) {
-		if addresses := policyOf(n).Addresses; addresses > 0 && voting.Err() == nil {
-			votes.Go(func() error { return b.watch(voting, n, addresses, turns) })
-		}
-	}
-	err = votes.Wait()
-	for err == nil {
-		if group, err = b.client.Treasury(client.All).RulesInForce(ctx); err != nil || group.Treasuries >= count {
-			break
+	for {
+		group, err := b.client.Treasury(client.All).RulesInForce(ctx)
+		if err != nil || group.Treasuries >= count {
+			return err
 		}
 		var policies []*charter.Policy
 		for n := group.Treasuries; n < min(count, group.Treasuries+charter.MaxCreated); n++ {
 			policies = append(policies, policyOf(n))
 		}
 		creates := charter.NewCreation(group.Treasuries, policies)
-		err = b.enact(ctx, charter.Change{Action: charter.Create, Treasury: charter.Group, Version: group.Version, Creates: creates})
+		if err := b.enact(ctx, charter.Change{Action: charter.Create, Treasury: charter.Group, Version: group.Version, Creates: creates}); err != nil {
+			return err
+		}
 	}
-	return err
 }
 
-// watch has a treasury watch at least so many addresses. Its vote takes one of the turns.
-func (b *Board) watch(ctx context.Context, treasury, addresses uint32, turns chan struct{}) error {
+// Watched returns how many addresses each treasury watches, for as many of the first count as exist.
+func (b *Board) Watched(ctx context.Context, count uint32) ([]uint32, error) {
+	group, err := b.client.Treasury(client.All).RulesInForce(ctx)
+	if err != nil {
+		return nil, err
+	}
+	watched := make([]uint32, min(count, group.Treasuries))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readsAtOnce)
+	for n := range watched {
+		reads.Go(func() error {
+			told, err := b.client.Treasury(uint32(n)).RulesInForce(ctx)
+			watched[n] = told.Policy.Addresses
+			return err
+		})
+	}
+	return watched, reads.Wait()
+}
+
+// Watch has treasuries watch other numbers of addresses, and otherwise keep their policies. That takes a vote for each.
+func (b *Board) Watch(ctx context.Context, addresses map[uint32]uint32) error {
+	votes, ctx := errgroup.WithContext(ctx)
+	votes.SetLimit(votesAtOnce)
+	for treasury, count := range addresses {
+		votes.Go(func() error { return b.watch(ctx, treasury, count) })
+	}
+	return votes.Wait()
+}
+
+func (b *Board) watch(ctx context.Context, treasury, addresses uint32) error {
 	told, err := b.client.Treasury(treasury).RulesInForce(ctx)
-	if err != nil || told.Policy.Addresses >= addresses {
+	if err != nil {
 		return err
 	}
 	rules, err := review.Decode(b.client.Charter().Network, told)
@@ -104,8 +120,6 @@ func (b *Board) watch(ctx context.Context, treasury, addresses uint32, turns cha
 		return err
 	}
 	rules.Policy.Addresses = addresses
-	turns <- struct{}{}
-	defer func() { <-turns }()
 	return b.enact(ctx, charter.Change{Action: charter.SetPolicy, Treasury: treasury, Version: rules.Version, Policy: rules.Policy})
 }
 
