@@ -32,6 +32,7 @@ type Keys struct {
 	coverage   map[Key]request.Coverage
 	digests    map[Key]uint64
 
+	plan         atomic.Int64
 	groupVersion atomic.Uint64
 	groupPauses  atomic.Uint64 // each raises every treasury's version
 }
@@ -132,6 +133,9 @@ func (k *Keys) Treasuries() (n uint32) {
 func (k *Keys) Has(treasury uint32) bool {
 	return treasury == 0 || treasury == request.All || treasury < k.Treasuries()
 }
+
+// Plan returns the version of the plan that ran the last epoch.
+func (k *Keys) Plan() int { return int(k.plan.Load()) }
 
 // RulesVersion returns the version of the rules of a treasury or of [charter.Group], or 0 if there is no such treasury.
 func (k *Keys) RulesVersion(treasury uint32) (version uint64) {

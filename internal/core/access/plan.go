@@ -9,6 +9,7 @@ import (
 
 // Policies is what the index reads of a [treasury.Treasury].
 type Policies interface {
+	Version() int
 	Treasuries() uint32
 	GroupRules() treasury.Rules
 	GroupPauses() uint64
@@ -41,6 +42,7 @@ func (k *Keys) Follow(t Policies, out *treasury.Outcome) error {
 }
 
 func (k *Keys) followGroup(t Policies) {
+	k.plan.Store(int64(t.Version()))
 	k.groupVersion.Store(t.GroupRules().Version)
 	k.groupPauses.Store(t.GroupPauses())
 }

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/api/wire"
+	"quorate/internal/server/signer"
 )
 
 func TestAnApproversBadItemGetsItsOwnErrorBesideASoundOne(t *testing.T) {
@@ -63,5 +64,32 @@ func TestARejectionThatWaitsAnswersForOneMoment(t *testing.T) {
 	got := ok[wire.Results](h, h.submission(operator, "?wait=confirmed", body)).Results[0]
 	if got.Status != request.Refused || got.Error.Code != request.CodeCancelled {
 		t.Errorf("it is %v, with %+v", got.Status, got.Error)
+	}
+}
+
+// losesItsState is a signer that begins to recover just after it has answered.
+type losesItsState struct {
+	*apitest.Group
+	asked *int
+}
+
+func (g losesItsState) Health() signer.Health {
+	*g.asked++
+	return signer.Health{Phase: "recovering"}
+}
+
+// A call of Health takes a round of the group, and has no figures while the signer recovers.
+func TestReleasesAndRejectionsAreAnsweredWithoutHealth(t *testing.T) {
+	body := fmt.Sprintf(`{"withdrawals":[{"id":"%064d:0","release":true},{"id":"a","address":%q,"amount":5000,"reject":"shop","reason":"no"}]}`, 1, apitest.Address(1))
+	h, asked := start(t), 0
+	h.served = losesItsState{h.Group, &asked}
+	results := ok[wire.Results](h, h.submission(operator, "", body)).Results
+	for i, want := range []request.Code{request.CodeKeyNotListed, request.CodeUnknownRequest} {
+		if e := results[i].Error; e == nil || e.Code != want {
+			t.Errorf("item %d gets %+v, want %s", i, e, want)
+		}
+	}
+	if asked > 0 {
+		t.Errorf("the batch took %d calls of Health", asked)
 	}
 }

@@ -71,9 +71,9 @@ func submit(c *call) error {
 func (c *call) interpret(a *request.Answer, item *request.Withdrawal) {
 	switch {
 	case item.Invalid != nil:
-	case a.Err != nil && item.Reason != "" && c.group.Health().Summary.Version < treasury.RejectVersion:
+	case a.Err != nil && item.Reason != "" && c.group.Keys().Plan() < treasury.RejectVersion:
 		a.Err = request.ErrNoRejections
-	case item.Release && c.group.Health().Summary.Version < charter.FirstScreeningPlan:
+	case item.Release && c.group.Keys().Plan() < charter.FirstScreeningPlan:
 		a.Err = request.ErrNoReleases
 	case a.Err != nil && item.Reviews != "":
 		a.Err = request.UncountedApproval(a.Err)

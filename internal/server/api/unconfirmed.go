@@ -29,7 +29,7 @@ func unconfirmed(c *call, who reader) error {
 		return err
 	}
 	out, shows := wire.Unconfirmed{Depth: int64(c.charter.Chain.Confirmations), OmitsUpTo: int64(node.Omitted)}, c.shows(who)
-	version := c.group.Health().Summary.Version
+	version := c.group.Keys().Plan()
 	for i := range node.Arrivals {
 		switch a := &node.Arrivals[i]; {
 		case !shows(a.Place.Treasury):
