@@ -100,7 +100,7 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 	if h.files, err = divideFiles(c); err != nil {
 		return err
 	}
-	tuneRuntime(c)
+	tuneRuntime(ctx, c)
 	h.poller = newPoller()
 	h.alarm = signingAlarm(c, h.log)
 	h.useCertificates(c)
@@ -188,7 +188,7 @@ func (h *host) ledger(seat config.Seat) (ledger.Node, error) {
 }
 
 // tuneRuntime sets what the Go runtime's own variables leave open.
-func tuneRuntime(c *config.Config) {
+func tuneRuntime(ctx context.Context, c *config.Config) {
 	// Signing takes one P for each core, and a goroutine in the C signing code
 	// or in fsync holds its P until the runtime notices. A spare one keeps the
 	// loops and the network running, and the kernel shares the cores. On a
@@ -205,7 +205,7 @@ func tuneRuntime(c *config.Config) {
 		debug.SetGCPercent(int(450 * (1 - early)))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(float64(heapBytes(c)) * (1 - early/2)))
+		limitMemory(ctx, int64(float64(heapBytes(c)) * (1 - early/2)))
 	}
 }
 
