@@ -385,6 +385,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [The outside check of screening, returns, bumps and unconfirmed deposits](checking-screening-and-bumps.md)
 - [Checks that were loosened, read again](loosened-checks.md)
 - [The last outside check](the-last-outside-check.md)
+- [The soak](the-soak.md)
 - [10,012 seeds after the last fix](the-last-ten-thousand-seeds.md)
 - [Seeds after plan 7](seeds-after-plan-7.md)
 - [Running the checks side by side](checks-side-by-side.md)

@@ -277,6 +277,8 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 
 ## The API, fairness and overload
 
+- [Each release asked for the signer's health](each-release-asked-for-health.md)
+- [The collector had no room](the-collector-had-no-room.md)
 - [HEAD on a stream kept its place for ever](head-on-streams.md)
 - [Idle connections and the limit on open files](open-files.md)
 - [One liar kept full batches out of a distant group](replays-in-transit.md)

@@ -3,8 +3,8 @@
 
 Usage: soak.py FOLDER
 
-It writes FOLDER/samples.csv, and heap profiles of the signer that never restarts. It also times its own
-syncs on the same disk, which tells the host's stalls from the signers'.
+It writes FOLDER/samples.csv, and heap profiles of the signer that never restarts. It also times
+its own syncs on the same disk, which tells the host's stalls from the signers'.
 """
 
 import contextlib
@@ -26,13 +26,27 @@ METRICS = {
     "sync_seconds": "quorate_disk_sync_seconds",
     "screened": "quorate_screened_deposits_total",
 }
-COLUMNS = ["time", "signer", *METRICS, "data_files", "data_bytes", "backup_files", "backup_bytes", "manifest", "host_sync_seconds"]
+COLUMNS = [
+    "time",
+    "signer",
+    *METRICS,
+    "data_files",
+    "data_bytes",
+    "backup_files",
+    "backup_bytes",
+    "manifest",
+    "host_sync_seconds",
+]
 
 
 def get(cluster: Path, signer: int, path: str) -> bytes:
-    address = re.findall(r'admin.listen = "(.*)"', (cluster / f"signer-{signer}.toml").read_text())[0]
+    address = re.findall(r'admin.listen = "(.*)"', (cluster / f"signer-{signer}.toml").read_text())[
+        0
+    ]
     token = (cluster / f"data-{signer}/admin.token").read_text().strip()
-    call = urllib.request.Request(f"http://{address}/{path}", headers={"Authorization": f"Bearer {token}"})
+    call = urllib.request.Request(
+        f"http://{address}/{path}", headers={"Authorization": f"Bearer {token}"}
+    )
     with urllib.request.urlopen(call, timeout=1) as answer:
         return bytes(answer.read())
 
@@ -48,7 +62,9 @@ def files_and_bytes(folder: Path) -> tuple[int, int]:
 
 def manifest_size(backup: Path) -> int:
     """The backup's newest checkpoint has it as a varint, after a byte of format and a digest."""
-    root = max(backup.glob("*/*/checkpoints/[0-9a-f]*"), key=lambda path: path.stat().st_mtime).read_bytes()[33:]
+    root = max(
+        backup.glob("*/*/checkpoints/[0-9a-f]*"), key=lambda path: path.stat().st_mtime
+    ).read_bytes()[33:]
     length = next(i for i, byte in enumerate(root) if byte < 128) + 1
     return sum((byte & 127) << 7 * i for i, byte in enumerate(root[:length]))
 
@@ -89,10 +105,17 @@ def main(out: Path) -> None:
         table.writeheader()
         while cluster.exists():
             slowest = round(max([syncs.pop() for _ in range(len(syncs))], default=0), 3)
-            table.writerows([sample(cluster, signer) | {"host_sync_seconds": slowest} for signer in range(SIGNERS)])
+            table.writerows(
+                [
+                    sample(cluster, signer) | {"host_sync_seconds": slowest}
+                    for signer in range(SIGNERS)
+                ]
+            )
             if time.monotonic() - start >= profiles * PROFILE_PERIOD:
                 with contextlib.suppress(OSError):  # the next sample tries again
-                    (out / f"heap-{profiles:02}.pprof").write_bytes(get(cluster, VETERAN, "debug/pprof/heap"))
+                    (out / f"heap-{profiles:02}.pprof").write_bytes(
+                        get(cluster, VETERAN, "debug/pprof/heap")
+                    )
                     profiles += 1
             time.sleep(PERIOD - (time.monotonic() - start) % PERIOD)
 

@@ -81,7 +81,7 @@ func (g losesItsState) Health() signer.Health {
 // A call of Health takes a round of the group, and has no figures while the signer recovers.
 func TestReleasesAndRejectionsAreAnsweredWithoutHealth(t *testing.T) {
 	body := fmt.Sprintf(`{"withdrawals":[{"id":"%064d:0","release":true},{"id":"a","address":%q,"amount":5000,"reject":"shop","reason":"no"}]}`, 1, apitest.Address(1))
-	h, asked := start(t), 0
+	h, asked := start(t, func(c *charter.Charter) { c.Policy.ReviewAbove, c.Policy.Approvals = 10_000, 1 }), 0
 	h.served = losesItsState{h.Group, &asked}
 	results := ok[wire.Results](h, h.submission(operator, "", body)).Results
 	for i, want := range []request.Code{request.CodeKeyNotListed, request.CodeUnknownRequest} {

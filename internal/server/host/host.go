@@ -205,7 +205,7 @@ func tuneRuntime(ctx context.Context, c *config.Config) {
 		debug.SetGCPercent(int(450 * (1 - early)))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		limitMemory(ctx, int64(float64(heapBytes(c)) * (1 - early/2)))
+		limitMemory(ctx, int64(float64(heapBytes(c))*(1-early/2)))
 	}
 }
 
