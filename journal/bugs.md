@@ -574,6 +574,8 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [`wallet close` took any objection for plan 7](any-objection-meant-plan-7.md)
 - [A salvage made a frozen coin spendable](a-salvage-thawed-a-coin.md)
 - [Folders that knew more or less of a deposit, in a salvage's move](folders-that-differ-on-a-deposit.md)
+- [A move to a later group listed a deposit that had gone back](a-later-move-listed-a-returned-deposit.md)
+- [A release swept another treasury's coin out of the group](a-release-swept-anothers-coin.md)
 
 ## Upgrades and releases
 

@@ -1,6 +1,6 @@
 # Folders that knew more or less of a deposit, in a salvage's move
 
-**Found by** reading, before the code was released. Each case was then staged on the plan's own folders, and not on real processes.
+**Found by** reading, before the code was released. Each case was then staged on the plan's own folders. An independent tester also showed the first on btcd.
 
 ## A late move that no folder had recorded passed for cleared
 

@@ -83,13 +83,15 @@ func (k *knownGroups) find(address string) *directory.Treasury {
 	return nil
 }
 
+func (k *knownGroups) charterOf(address string) *charter.Charter {
+	if t := k.find(address); t != nil {
+		return t.Charter
+	}
+	return nil
+}
+
 func (k *knownGroups) before(c *charter.Charter) []succession.EarlierGroup {
-	return succession.EarlierGroups(c, func(address string) *charter.Charter {
-		if t := k.find(address); t != nil {
-			return t.Charter
-		}
-		return nil
-	})
+	return succession.EarlierGroups(c, k.charterOf)
 }
 
 // hasEnded reports whether the operator says so, or some charter shows the group to be salvaged.

@@ -86,21 +86,11 @@ func (f *moveFlags) run(cmd *cobra.Command, charterPath, path string) (err error
 	if err == nil {
 		err = f.unlock()
 	}
-	if err == nil {
-		err = f.checkFolder(successor)
-	}
 	if err != nil {
 		return err
 	}
-	checks, err := readStatements(f.checks, successor, f.config.Directory)
+	checks, err := f.readEvidence(successor)
 	if err != nil {
-		return err
-	}
-	checked := successor.Predecessor.Salvage == charter.FromFolders && checks.HasOriginalOf(f.secrets)
-	if f.original && (checked || f.sawClose) {
-		f.screening.TrustFolder()
-	}
-	if err := f.settleScreening(&f.screening, successor.Predecessor.Salvage); err != nil {
 		return err
 	}
 	move, err := f.newMove(successor, checks)
@@ -137,6 +127,26 @@ func (f *moveFlags) run(cmd *cobra.Command, charterPath, path string) (err error
 		return err
 	}
 	return f.sign(ctx, nodes.own, move, successor, path)
+}
+
+// readEvidence reads the data folder and the signed checks, and settles by those where deposits were screened.
+func (f *moveFlags) readEvidence(successor *charter.Charter) (checks statements, _ error) {
+	heirs, err := salvage.FindHeirs(f.seat.Charter, successor, f.groups.charterOf)
+	if err == nil {
+		err = f.checkFolder(heirs)
+	}
+	if err == nil {
+		checks, err = readStatements(f.checks, successor, f.config.Directory)
+	}
+	if err != nil {
+		return checks, err
+	}
+	kind := heirs[0].Predecessor.Salvage
+	checked := len(heirs) == 1 && kind == charter.FromFolders && checks.HasOriginalOf(f.secrets) // a later group's checks are of other folders
+	if f.original && (checked || f.sawClose) {
+		f.screening.TrustFolder()
+	}
+	return checks, f.settleScreening(&f.screening, kind)
 }
 
 // checkSeats fails while a member of the successor has an identity that this group, or another before the successor, has retired.
@@ -351,9 +361,10 @@ func readMove(move *salvage.Move, path string) (bool, error) {
 
 // checkFolder fails if the signer runs, since the move would halt a live group, or if it has run on after the salvage.
 // It reads which deposits the signer knows to be cleared.
-func (f *moveFlags) checkFolder(successor *charter.Charter) error {
+func (f *moveFlags) checkFolder(heirs salvage.Heirs) error {
+	successor := heirs[len(heirs)-1]
 	if f.withoutData {
-		f.screening = salvage.UnknownScreening(f.seat.Charter, successor)
+		f.screening = salvage.UnknownScreening(f.seat.Charter, heirs...)
 		return nil
 	}
 	return f.readRemains(func(disk treasury.Remains) (err error) {
@@ -368,7 +379,7 @@ func (f *moveFlags) checkFolder(successor *charter.Charter) error {
 		}
 		f.original = disk.Original
 		f.sawClose = disk.Closed() && successor.Predecessor.Salvage == "" && successor.Predecessor.Address == disk.Charter().Address()
-		f.screening, err = salvage.ReadScreening(disk, successor)
+		f.screening, err = salvage.ReadScreening(disk, heirs...)
 		return err
 	})
 }

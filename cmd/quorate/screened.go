@@ -66,7 +66,11 @@ func frozenReleaseCommand() *cobra.Command {
 Back ends then get the deposit's event, and payments may spend the coin. It is safe to run this again.`,
 		Args: oneCoin,
 	}
+	sweptTo := cmd.Flags().String("swept-to", "", "the `address` that a retired treasury 0 sweeps to, if a predecessor's coin is meant to go there")
 	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
+		if err := checkReleaseStays(ctx, s, args[0], *sweptTo); err != nil {
+			return err
+		}
 		d, err := ask(ctx, s, func(ctx context.Context) (client.ScreenedDeposit, error) { return s.Release(ctx, args[0]) })
 		if err != nil {
 			return err
@@ -77,6 +81,25 @@ Back ends then get the deposit's event, and payments may spend the coin. It is s
 		_, err = fmt.Fprintf(stdout, "%s: released by %s, %d satoshis at %s (index %d)\n", d.Coin, d.ReleasedBy, d.ScreenedAmount, d.Address, d.AddressIndex)
 		return err
 	})
+}
+
+// checkReleaseStays fails if a coin may be another treasury's, and would be swept to an address that the approver has not named.
+// A salvage's move brings such coins to treasury 0, and can't see whether that is retired, or will be.
+func checkReleaseStays(ctx context.Context, s session, coin, sweptTo string) error {
+	if s.Number() != 0 || !s.Charter().IsSuccessor() {
+		return nil
+	}
+	d, err := ask(ctx, s, func(ctx context.Context) (client.ScreenedDeposit, error) { return s.ScreenedDeposit(ctx, coin) })
+	if err != nil || d.Origin != ledger.Predecessor.String() || d.ReleasedBy != "" || d.ReturnTo != "" {
+		return err
+	}
+	rules, err := ask(ctx, s, s.RulesInForce)
+	if err != nil || !rules.OneOfSeveral || rules.Successor == "" || rules.Successor == sweptTo {
+		return err
+	}
+	return fmt.Errorf("nothing was released: treasury 0 would sweep this coin to %s, and a salvage's move may have brought it from another treasury; "+
+		"see that move's list of frozen coins. If it is another's, first have the operators retire treasury 0 to that one's home. "+
+		"Then name the address that is to get it with --swept-to", rules.Successor)
 }
 
 func frozenReturnCommand() *cobra.Command {

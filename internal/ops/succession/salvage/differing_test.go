@@ -126,3 +126,24 @@ func TestACopyAndOriginalsAgreeOnTheMoveOfALateDepositAfterASuccession(t *testin
 	_, err := g.mover(t, "", true, paidBy(ledger.Itself, 0)).review(t, copied.begin(t))
 	require.ErrorContains(t, err, "knows of no reason", "no folder doubts a treasury's own coin")
 }
+
+// The move to the first heir called the deposit uncleared, and that group may have sent it back.
+func TestAMoveToALaterGroupListsNoDepositThatAnEarlierMoveMayHaveFrozen(t *testing.T) {
+	g := newGroup(latest)
+	old := g.Group.Charter
+	for screening, credits := range map[int]int{0: 0, 1: 0, 2: 0, -1: 1} {
+		listed, last := map[string]*charter.Charter{old.Address(): old}, old
+		for i := range 3 {
+			from := charter.Predecessor{Address: last.Address(), Salvage: charter.FromFolders}
+			last = chartertest.New(2, 2+i, func(c *charter.Charter) { c.PlanVersion, c.Predecessor = treasury.Version, from }).Charter
+			last.Policy.ScreenDeposits, listed[last.Address()] = i == screening, last
+		}
+		heirs := must(salvage.FindHeirs(old, last, func(address string) *charter.Charter { return listed[address] }))
+		whileDead := ledger.Deposit{Coins: []bitcoin.Coin{oneDeposit.Coin}}
+		require.Len(t, g.credits(t, must(salvage.ReadScreening(g.Remains(), heirs...)), whileDead), credits, "heir %d screens", screening)
+		require.Len(t, g.credits(t, salvage.UnknownScreening(old, heirs...), whileDead), credits, "heir %d screens", screening)
+
+		_, err := salvage.FindHeirs(old, last, func(string) *charter.Charter { return nil })
+		require.ErrorContains(t, err, "list the treasury")
+	}
+}

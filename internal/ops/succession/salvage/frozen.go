@@ -15,6 +15,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/tag"
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/succession"
 )
 
 // An *uncleared* deposit is one that no back end may be told to credit. Each coin's own record decides, where there is one:
@@ -45,11 +46,33 @@ type unclearedCoin struct {
 	from ledger.Origin
 }
 
-// ReadScreening reads a signer's folder. Go on with [Screening.ReadLedger].
-func ReadScreening(disk treasury.Remains, successor *charter.Charter) (Screening, error) {
+// Heirs is the groups from an old one's own successor to the one that a move goes to. An earlier move may have gone to any of them,
+// and what was uncleared then may have gone back since. So it must be uncleared in this move's lists too.
+type Heirs []*charter.Charter
+
+// FindHeirs takes the charters from listed, which returns nil for an address that it lacks.
+func FindHeirs(old, last *charter.Charter, listed func(address string) *charter.Charter) (Heirs, error) {
+	heirs := Heirs{last}
+	for between, err := range succession.Forebears(last, listed) {
+		if heirs[0].Predecessor.Address == old.Address() {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		heirs = slices.Insert(heirs, 0, between)
+	}
+	return heirs, nil
+}
+
+func (h Heirs) screen() bool {
+	return slices.ContainsFunc(h, func(c *charter.Charter) bool { return c.Policy.ScreenDeposits })
+}
+
+// ReadScreening reads a signer's folder, for a move to the last of some [Heirs]. Go on with [Screening.ReadLedger].
+func ReadScreening(disk treasury.Remains, heirs ...*charter.Charter) (Screening, error) {
 	s := Screening{cleared: map[bitcoin.Outpoint]bool{}, heirUnscreened: map[uint32]bool{}}
 	for n := range disk.KnownTreasuries() {
-		screens, heirUnscreened, err := disk.Screens(n, successor)
+		screens, heirUnscreened, err := disk.Screens(n, heirs[0])
 		began, unread := disk.BeganScreening(n)
 		frozen := disk.EachScreenedOf(n, func(d treasury.Screened) { s.cleared[d.Outpoint] = false })
 		credited := disk.EachDepositOf(n, func(d treasury.Deposit) { s.cleared[d.Outpoint] = true }) // the released ones too
@@ -58,14 +81,14 @@ func ReadScreening(disk treasury.Remains, successor *charter.Charter) (Screening
 		}
 		s.heirUnscreened[n] = heirUnscreened
 		s.byFolder, s.began = append(s.byFolder, screens), append(s.began, began)
-		s.screens = append(s.screens, screens || successor.Policy.ScreenDeposits) // the folder may have missed any treasury's vote
+		s.screens = append(s.screens, screens || Heirs(heirs).screen()) // the folder may have missed any treasury's vote
 	}
 	return s, nil
 }
 
 // UnknownScreening is [ReadScreening] for a signer that has lost its folder.
-func UnknownScreening(old, successor *charter.Charter) Screening {
-	return Screening{screens: []bool{old.Policy.ScreenDeposits || successor.Policy.ScreenDeposits}, cleared: map[bitcoin.Outpoint]bool{}}
+func UnknownScreening(old *charter.Charter, heirs ...*charter.Charter) Screening {
+	return Screening{screens: []bool{old.Policy.ScreenDeposits || Heirs(heirs).screen()}, cleared: map[bitcoin.Outpoint]bool{}}
 }
 
 // TrustFolder is for a folder whose further treasuries have the very policies of a handover that is not in doubt. One that

@@ -1,0 +1,11 @@
+# A move to a later group listed a deposit that had gone back
+
+**Found by** an independent tester, on both ledgers. A deposit came while its group was dead. The first move called it uncleared, and the successor sent it back. That group handed over to one that didn't screen. A late move there listed the same deposit as one to credit, so its customer had the money twice.
+
+**Cause.** A move judged the old group's deposits by the charter that it went to. But each list has every deposit so far, so it must not be bolder than an earlier one.
+
+**Fix.** A move goes by every charter from the old group's own successor to its target. A deposit with no record is uncleared if any of them screens. Whether the salvage was in doubt is read from the first, and a later group's checks no longer make a folder trusted.
+
+**Cost.** If an earlier heir screened and the target doesn't, a late deposit stays behind, even one to a treasury that never screened.
+
+**Test.** `TestAMoveToALaterGroupListsNoDepositThatAnEarlierMoveMayHaveFrozen`.
