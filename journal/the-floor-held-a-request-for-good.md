@@ -8,4 +8,6 @@
 
 **Cost.** Its small requests wait for that too. Paying them all at the floor was the other choice, and would have spent more beyond a limit that the operators had just lowered.
 
-**Test.** `TestARequestFromBeforeTheLimitWasLoweredIsPaidOnceTheFloorHasFallen`.
+**Still open.** A reader found the same for a requester's own limit. No fix was tried.
+
+**Tests.** `TestARequestFromBeforeTheLimitWasLoweredIsPaidOnceTheFloorHasFallen`. `TestARequestFromBeforeItsRequestersLimitWasLoweredIsPaidOnceTheFloorHasFallen` is expected to fail.

@@ -1,12 +1,14 @@
 package treasury_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
 )
 
@@ -40,5 +42,24 @@ func TestALoneRequestPastTheLimitAtTheFloorHoldsUpNoOther(t *testing.T) {
 		gatherUntilTheFloorIs(t, w, 60, amounts)
 		got := code(answer(w, "later", 400_000))
 		require.Empty(t, got, "after %d waiting, a new request gets %s", len(amounts), got)
+	}
+}
+
+// The funds cover both only at the old rate. Once the floor has held the large one, it is judged like a new request.
+func TestARequestFromBeforeItsRequestersLimitWasLoweredIsPaidOnceTheFloorHasFallen(t *testing.T) {
+	knownbug.Expect(t, "under a limit of 1000000, it is held: it is larger than a whole volume limit")
+	for _, limit := range []bitcoin.Amount{10e6, 1e6} {
+		w := gatheringUnder(8, 5_106_000, limitTo(50e6, time.Second))
+		require.Empty(t, code(answer(w, "small", 100_000)))
+		require.Empty(t, code(answer(w, "large", 5e6)))
+		setPolicy(w, func(p *charter.Policy) {
+			p.Requesters = slices.Clone(p.Requesters)
+			p.Requesters[0].Limits.VolumeLimit = limit
+		})
+		gatherUntilTheFloorIs(t, w, 20, nil)
+		w.FeeRate = 1
+		w.Deposit(1e6)
+		runFor(w, 4*windowEpochs)
+		require.EqualValues(t, 2, confirmed(w), "under a limit of %d, %s", limit, must(w.Lookup(requester, "large")).Waiting)
 	}
 }
