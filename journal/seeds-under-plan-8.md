@@ -7,7 +7,7 @@ These failed at 1276c96b, all on progress. Two had no liars, and in both the che
 | seed | cause | evidence | what was done |
 |---|---|---|---|
 | 930029135 | The check took a rightly held request for one that was owed. | It was for 3,347,219 satoshis, and had no transaction when a vote set `max_amount` to 50,000. That [holds it](../docs/treasury.md#held-requests) without a pause. Its key had been removed too, which was the reason that the signers gave. | The check demands a pause only of a request that the policy doesn't forbid. |
-| 930026106 | The simulation stopped the only two signers that had a block. | Damage had taken signer 6's block of round 7 from the logs of 0 to 4, and the blocks of round 8 rest on it. With 5 and 6 started again, all was paid within 3 s. The protocol [needs each such block at a running signer](../docs/protocol.md#damage). | A signer with such a last copy stays up, and another stays down in its place. The check during faults already had that condition. |
+| 930026106 | The simulation stopped the only two signers that had a block. | Damage had taken signer 6's block of round 7 from the logs of 0 to 4, and the blocks of round 8 rest on it. With 5 and 6 started again, all was paid within 3 s. The protocol [needs each such block at a running signer](../docs/protocol.md#damage). | In runs without backups, a signer with such a last copy stays up, and another stays down in its place. The check during faults already had that condition. |
 | 930023098 | New: [large late blocks](large-late-blocks.md). | A trace of the signers' waits. | Listed, with an expected failure. |
 | 930006022, 930006094, 930016072 | [Liars keep an idle group busy](idle-rounds-and-twins.md), which is listed. | No request was open. With the liars stopped, the last block came within 130 ms, and the runs passed every check. | |
 

@@ -53,7 +53,7 @@ func (w *world) leaveAQuorum() {
 		w.reform()
 	}
 	for _, n := range unsure { // if its change never came, it would be a signer to spare
-		if spare >= 0 && (!w.oneIn(3) || w.longAbsence()) {
+		if spare >= 0 && (!w.oneIn(3) || w.longAbsence()) && !n.keepsALastCopy() {
 			w.count("fault: signer whose seat or keys may change stays down")
 			n.losePower()
 			n.keptDown = true

@@ -108,8 +108,12 @@ func faultsWithGaps(signers []*process) (faults int) {
 	return faults
 }
 
-// keepsALastCopy reports whether the other honest signers that run would be too few without n's blocks.
+// keepsALastCopy reports whether the other honest signers that run would be too few without n's blocks. A signer
+// with a backup is expected to find its lost blocks there.
 func (n *node) keepsALastCopy() bool {
+	if n.w.backed() {
+		return false
+	}
 	var others []*process
 	for _, o := range n.w.nodesWhere(func(o *node) bool { return o != n && o.liar == nil && o.process != nil }) {
 		others = append(others, o.process)
