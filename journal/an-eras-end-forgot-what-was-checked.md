@@ -6,4 +6,4 @@
 
 **Fix.** A signer that was level with intact peers tells the next era of the same process so. A disk that had gone back to the era before could not have got level there: a quorum had left it.
 
-**Test.** `TestASeatChangesThoughThreeOthersBackupsAreOutOfReach`.
+**Tests.** `TestASeatChangesThoughThreeOthersBackupsAreOutOfReach`, and on real processes `TestAnEraEndsThoughThreeBackupsHaveLapsed`.

@@ -712,3 +712,4 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [The floor held a request for good](the-floor-held-a-request-for-good.md)
 - [An era's end in an outage of the ledger stops new requests](an-eras-end-in-a-ledger-outage.md)
 - [The benchmark voted on every treasury](the-benchmark-voted-on-every-treasury.md)
+- [A coin that was frozen again was never posted](a-refrozen-coin-was-never-posted.md)

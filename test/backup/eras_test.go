@@ -43,6 +43,16 @@ func TestAWipedGroupComesBackFromBackupsOfSeveralEras(t *testing.T) {
 	g.WantNothingSetAside(g.All...)
 }
 
+func TestAnEraEndsThoughThreeBackupsHaveLapsed(t *testing.T) {
+	g := found(t, inFolder)
+	g.Await("health", g.healthy)
+	g.unplug(0, 1, 2)
+	g.Withdraw(present, "before", 50_000, client.Confirmed)
+	g.awaitHealth("it goes on without a backup", 3)
+	g.endEra(1, g.All...)
+	g.Withdraw(present, "after", 50_000, client.Confirmed)
+}
+
 // A salvage reads the folders, which have no block from before the era.
 func TestAFolderKeepsItsRecordsForASalvageAcrossEras(t *testing.T) {
 	g := found(t, inFolder)

@@ -142,7 +142,8 @@ func (h *FrozenHerald) announce(ctx context.Context, treasury uint32) error {
 }
 
 func (h *FrozenHerald) tell(ctx context.Context, d client.ScreenedDeposit) error {
-	if d.Status != wire.Frozen {
+	mayStay := d.Status == wire.Returning && d.ReturnTxID == "" // it is frozen again if its fee outgrows it, and no pass comes back
+	if d.Status != wire.Frozen && !mayStay {
 		return nil
 	}
 	id := "frz_" + d.Coin // a coin is frozen in one treasury, once

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 
@@ -16,6 +17,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
 )
 
 func (w *world) screen(treasury uint32) {
@@ -110,4 +112,14 @@ func TestEachDepositThatIsStillFrozenIsPostedOnceItsTreasurysEarlierOnesAre(t *t
 	w.group.DepositTo(1, 0, 1, 8001)
 	require.Equal(t, []string{"1:8001"}, s.pass(h, 0))
 	require.Empty(t, s.pass(start(), 0))
+
+	unsent := listed.Screened[0]
+	unsent.Status, unsent.Coin = wire.Returning, strings.Repeat("a", 64)+":0"
+	sent := unsent
+	sent.Coin, sent.ReturnTxID = strings.Repeat("b", 64)+":0", strings.Repeat("c", 64)
+	w.must(h.tell(t.Context(), unsent))
+	w.must(h.tell(t.Context(), sent))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	require.Equal(t, []string{"0:7002"}, s.heard, "a return that has no transaction may yet be given up")
 }
