@@ -149,6 +149,7 @@ func TestADepositToTheEarlierCharterIsRecoveredByTheManualsSteps(t *testing.T) {
 	}))
 	w.leaveFive()
 	w.pay("after")
+	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("before", client.Confirmed)))
 	w.as(0, "audit")
 	require.NotContains(t, w.run(append(list, "earlier.toml")...), "satoshis")
 }

@@ -16,3 +16,6 @@ func OriginOf(payer Origin, mark Hops, at bitcoin.Place) Origin {
 
 // Origin is [OriginOf] the deposit.
 func (d *Deposit) Origin() Origin { return OriginOf(d.From, d.Hops, d.Place()) }
+
+// MayBeMove reports whether a deposit with this payer and mark may be a salvage's move. The plan and the salvage must agree on that.
+func MayBeMove(payer Origin, mark Hops) bool { return payer == Predecessor && mark == 0 }

@@ -21,8 +21,7 @@ func (a *account) screens(run DepositRun) bool {
 	if !a.agreed.has(depositsScreened) {
 		return false
 	} else if !a.rules.Policy().ScreenDeposits {
-		mayBeMoved := run.From == ledger.Predecessor && run.Hops == 0
-		return mayBeMoved && a.agreed.has(movesScreened) && a.beganScreening()
+		return ledger.MayBeMove(run.From, run.Hops) && a.agreed.has(movesScreened) && a.beganScreening()
 	}
 	trustedSweep := run.From == ledger.Predecessor && run.Hops > 0 && !a.agreed.has(sweepsScreened)
 	return run.From != ledger.Itself && !trustedSweep

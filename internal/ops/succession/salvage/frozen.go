@@ -122,8 +122,7 @@ func (s *Screening) isUncleared(c Coin, d *ledger.Deposit) bool {
 	if s.screensIn(c.Treasury) {
 		return d.Origin() != ledger.Itself
 	}
-	mayBeMoved := d.From == ledger.Predecessor && d.Hops == 0
-	return mayBeMoved && int(c.Treasury) < len(s.began) && s.began[c.Treasury]
+	return ledger.MayBeMove(d.From, d.Hops) && int(c.Treasury) < len(s.began) && s.began[c.Treasury]
 }
 
 // ReadLedger finds the uncleared deposits. It must follow the reading of the coins that it is to cover.
