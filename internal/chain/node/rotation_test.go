@@ -2,9 +2,13 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -177,11 +181,24 @@ func TestAMemberGetsNoFeedUntilTheNodeKnowsItsHomes(t *testing.T) {
 	ranges := []ledger.Range{{Treasury: 1}, g.begins(1)}
 	g.widen(t, r, 0, ranges...)
 	_, err := watch(t.Context(), g.signer(r, 0, 1, ranges...), 0, func(*view) bool { return true })
-	require.ErrorContains(t, err, "doesn't watch the homes")
+	require.Error(t, err) // the next test has the reason
 
 	g.widen(t, r, 1, ranges...)
 	_, err = watch(t.Context(), g.signer(r, 0, 1, ranges...), 0, func(v *view) bool { return v.current })
 	require.NoError(t, err)
+}
+
+func TestANodeSaysThatItLacksTheHomesBeforeAFollowerGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, answer := runTimed(t, memstore.New()), httptest.NewRecorder()
+		ctx, cancel := context.WithTimeout(t.Context(), protocol.Silence)
+		defer cancel()
+		url := fmt.Sprintf("%s%x%s?after=0&%s=1", protocol.Prefix, r.tr.Script(), protocol.Feed, protocol.Wallets)
+		r.handler(true).ServeHTTP(answer, httptest.NewRequestWithContext(ctx, http.MethodGet, url, nil))
+		require.Equal(t, http.StatusServiceUnavailable, answer.Code)
+		require.Contains(t, answer.Body.String(), "doesn't watch the homes")
+		require.Less(t, time.Since(r.began), protocol.Silence)
+	})
 }
 
 func TestAStreamSaysThatAWalletIsPreparedAndTheNodeWatchesNoMore(t *testing.T) {
