@@ -45,15 +45,18 @@ func (b *backEnd) wantDeposits(amounts ...int) {
 	}
 }
 
+// health returns the report, whether or not the gateway is ready.
+func (g *running) health() (h healthReport) {
+	answer := g.open(http.MethodGet, "health", "")
+	defer func() { _ = answer.Body.Close() }()
+	g.must(json.UnmarshalRead(answer.Body, &h))
+	return h
+}
+
 func (g *running) awaitLevel() {
 	g.eventually("the gateway saw that all was taken", func() bool {
-		answer := g.open(http.MethodGet, "health", "")
-		_ = answer.Body.Close()
-		if answer.StatusCode != http.StatusOK {
-			return false
-		}
-		h := get[healthReport](g, "health")
-		return *h.WebhookCursor == *h.Cursor
+		h := g.health()
+		return h.Ready && *h.WebhookCursor == *h.Cursor
 	})
 }
 
@@ -165,10 +168,7 @@ func TestWebhooksWaitUntilANewKeyHasTheOldOnesName(t *testing.T) {
 			w.group.DepositTo(0, 0, 1, 1002)
 			g = b.follow(state, treasury, 20, 0)
 			w.eventually("health said that they wait", func() bool {
-				var h healthReport
-				answer := g.open(http.MethodGet, "health", "")
-				defer func() { _ = answer.Body.Close() }()
-				w.must(json.UnmarshalRead(answer.Body, &h))
+				h := g.health()
 				return !h.Ready || slices.Contains(h.Unlisted, 0) || len(b.await(1)) > 1
 			})
 			w.adopt(0, w.policy([]charter.Requester{requester(chartertest.RequesterName, w.key)}))
