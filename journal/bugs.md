@@ -701,6 +701,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A script read a fleet's old ports](a-script-read-the-old-ports.md)
 - [An earlier client met a test's mock](an-earlier-client-met-the-mock.md)
 - [A test's preference for the liars ran out](a-preference-ran-out.md)
+- [Tests that raced a short limit](tests-under-pauses.md)
 - [An archive's votes expired](an-archives-votes-expired.md)
 - [A check that never asked the bucket](a-check-that-never-asked-the-bucket.md)
 - [A closed wallet's move had no payer](a-closed-wallets-move-had-no-payer.md)
