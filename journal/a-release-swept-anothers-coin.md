@@ -11,6 +11,6 @@
 | The move refuses, or leaves the coin behind | On paper. Old operators have no key at the successor, so they can't see a later retirement, nor any without a folder. And a coin that stays needs five revealed keys. |
 | The plan refuses the release | On paper. It can't tell treasury 0's own funds from another's, and a release has no field for consent. |
 
-**What stays.** A release through the API is not checked.
+**Still open.** A release through the API is not checked.
 
-**Test.** The end of `screening.txtar`.
+**Tests.** The end of `screening.txtar`. `TestABareReleaseSweepsNoMovedCoinOutOfARetiredTreasury0` is expected to fail.

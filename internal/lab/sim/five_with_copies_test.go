@@ -78,6 +78,33 @@ func TestFivePayThoughTwoOfThemStartWithoutTheirBackups(t *testing.T) {
 	}
 }
 
+// Signer 1 restarts with a block that its backup lacks, so it can't send that. Signer 0 can't get level without the block, and
+// must be level to be the fourth that records the lapse.
+func TestFivePayThoughOneIsEmptyAndAnotherRestartsBesideItsFullBackup(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `after a restart: true, nothing is paid, and the empty one says "level with 3 of the 4 witnesses needed" \(<nil>\)`)
+	for _, restart := range []bool{false, true} {
+		c := newBacked(t)
+		c.keepDown(5, 6)
+		c.payNew(1)
+		c.nodes[1].vault.Full = errVault
+		for _, n := range c.nodes[:5] { // each makes a block, so only signer 1 holds a quorum of that round
+			c.readBalance(n)
+		}
+		c.play(500 * time.Millisecond)
+		c.keepDown(0)
+		if restart {
+			c.keepDown(1)
+			c.bringUp(1)
+		}
+		c.nodes[0].wipe()
+		c.bringUp(0)
+		if _, paid := c.pay(); !paid {
+			t.Fatalf("after a restart: %v, nothing is paid, and the empty one says %q (%v)", restart, c.report(0).Detail, c.Err)
+		}
+	}
+}
+
 // Signer 1's lapse takes signer 0's new backup, whose first save meets the page. No scrub runs here.
 func TestFivePayThoughANewBackupMeetsAWrongPageThatReadsWell(t *testing.T) {
 	t.Parallel()

@@ -16,6 +16,7 @@ import (
 type Memory struct {
 	Objects map[string][]byte
 	Err     error  // if set, every call fails with it
+	Full    error  // if set, every call that would add bytes does
 	Wrote   func() // if set, it is called after each write, and may set Err
 
 	mu sync.Mutex
@@ -52,6 +53,9 @@ func (m *Memory) Identify(context.Context, string) (objects.Identity, error) {
 
 func (m *Memory) Put(_ context.Context, name string, data []byte) error {
 	return m.do(func() error {
+		if m.Full != nil {
+			return m.Full
+		}
 		m.Objects[name] = slices.Clone(data)
 		return m.wrote()
 	})
@@ -65,6 +69,8 @@ func (m *Memory) CreateLinked(_ context.Context, name, alias string, data []byte
 	return m.do(func() error {
 		if _, taken := m.Objects[name]; taken {
 			return fmt.Errorf("%s: %w", name, objects.ErrExists)
+		} else if m.Full != nil {
+			return m.Full
 		}
 		if m.Objects[name] = slices.Clone(data); alias != "" {
 			m.Objects[alias] = m.Objects[name]

@@ -101,15 +101,20 @@ func wantOneMove(t *testing.T, less, more *mover) {
 	require.Regexp(t, `^cleared,\w+:0,1,`, rows[0])
 }
 
+// release has the approver release [oneDeposit].
+func (g *group) release(n uint32) {
+	g.Send(request.Withdrawal{Treasury: n, ID: oneDeposit.Text(), Release: true})
+	epoch := g.Next()
+	epoch[0].Payload.Batches[0].Key = [32]byte(chartertest.Key("ann")[32:])
+	g.Run(epoch)
+}
+
 func TestOriginalsThatDifferOnAReleaseAgreeOnAMove(t *testing.T) {
 	g, late := noLongerScreening(), paidBy(ledger.Predecessor, 0)
 	g.Deliver(late)
 	require.True(t, g.Settle(1000))
 	older := g.mover(t, charter.FromFolders, true, late)
-	g.Send(request.Withdrawal{Treasury: 1, ID: oneDeposit.Text(), Release: true})
-	epoch := g.Next()
-	epoch[0].Payload.Batches[0].Key = [32]byte(chartertest.Key("ann")[32:])
-	g.Run(epoch)
+	g.release(1)
 	require.True(t, g.Settle(1000))
 	require.Zero(t, must(g.Account(1)).Summary().Frozen)
 	wantOneMove(t, older, g.mover(t, charter.FromFolders, true, late))
