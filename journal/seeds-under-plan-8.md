@@ -22,3 +22,7 @@ It now reads the plan as soon as a host has stored the chain, even if the conver
 ## A cancel that seemed to have no cause
 
 In seed 1100084991011, a request to an address of the group's own was held from epoch 161, because that wallet was closing. The group closed in epoch 176, which [cancels what is held](../docs/treasury.md#held-requests). The check knew only of holds by a pause, a policy or a review. It now follows this kind too, and accepts the cancel only if the request was held when last seen (`TestTheCheckLetsACloseCancelWhatAClosingWalletHolds`).
+
+## Health named two former liars' clocks
+
+In seed 780061362011, two liars of five had tied the clocks on a volume window. The check found `clocks` in health 22 s after the lying had ended, but health [shows that for a minute](../docs/runbook.md). The check now waits that minute out, as it does for bad signatures, and then demands that the cause is gone. It still checks all else before the wait (`TestHealthStopsNamingFalseClocksAfterAMinute`).

@@ -33,3 +33,8 @@ func TestTheQuorumAfterTheFaultsCanGetItsLostBlocks(t *testing.T) {
 func TestTheCheckLetsACloseCancelWhatAClosingWalletHolds(t *testing.T) {
 	wantSeedPasses(t, firstManyClosing+firstRekeying+991_011)
 }
+
+// Two liars tie the clocks until the run's last half minute.
+func TestHealthStopsNamingFalseClocksAfterAMinute(t *testing.T) {
+	wantSeedPasses(t, firstAgedBacked+61_362_011)
+}

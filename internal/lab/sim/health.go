@@ -9,10 +9,10 @@ import (
 // checkHealth runs on a group that is whole and silent. Whatever was lost or late before, each honest
 // signer must be ready, name no peer, and give no stall but for a pause, a want of funds or wrong clocks. If the group
 // has closed, it must say that.
-func (w *world) checkHealth() { w.checkHealthBut("") }
+func (w *world) checkHealth() { w.checkHealthBut("", "") }
 
-// checkHealthBut lets former liars be named for one duty.
-func (w *world) checkHealthBut(duty replica.Duty) {
+// checkHealthBut lets former liars be named for one duty, and in one cause of a stall.
+func (w *world) checkHealthBut(duty replica.Duty, cause replica.Cause) {
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil && n.process != nil }) {
 		r := n.process.replica
 		stalls := r.Stalls(n.clock())
@@ -21,7 +21,7 @@ func (w *world) checkHealthBut(duty replica.Duty) {
 		}
 		for _, s := range stalls {
 			tied := s.Cause == replica.Clocks && w.mayTie()
-			if s.Cause != replica.Paused && s.Cause != replica.NoFunds && s.Cause != replica.Closed && !tied {
+			if !slices.Contains([]replica.Cause{replica.Paused, replica.NoFunds, replica.Closed, cause}, s.Cause) && !tied {
 				w.fail("health: %v still gives %v\n%s", n, s, w.describe())
 			}
 		}
@@ -32,4 +32,9 @@ func (w *world) checkHealthBut(duty replica.Duty) {
 			}
 		}
 	}
+}
+
+// showsATie reports whether a running signer's health says that the clocks disagree.
+func (n *node) showsATie() bool {
+	return slices.ContainsFunc(n.process.replica.Stalls(n.clock()), func(s replica.Stall) bool { return s.Cause == replica.Clocks })
 }

@@ -132,19 +132,20 @@ func (w *world) reform() {
 	}
 }
 
-// blameLife is for how long health names a signer after its last bad signature: a minute, and the time to its next review.
+// blameLife is for how long health names a signer after its last bad signature or false clock: a minute, and the time to its next review.
 const blameLife = 63 * time.Second
 
-// outwaitBlame waits, in a group that has been silent for [quietFor], until no liar may be named for its signatures any more.
+// outwaitBlame waits, in a group that has been silent for [quietFor], until no liar may be named for its signatures
+// or its clock any more.
 func (w *world) outwaitBlame() {
 	named := func(l *node) bool {
 		return l.liar != nil && slices.ContainsFunc(w.nodes, func(n *node) bool {
-			return n.process != nil && slices.Contains(n.process.replica.Neglected(l.member), replica.Signatures)
+			return n.process != nil && (slices.Contains(n.process.replica.Neglected(l.member), replica.Signatures) || n.showsATie())
 		})
 	}
 	if slices.ContainsFunc(w.nodes, named) {
-		w.count("liar: still named for its signatures")
-		w.checkHealthBut(replica.Signatures)
+		w.count("liar: still named for its signatures or its clock")
+		w.checkHealthBut(replica.Signatures, replica.Clocks)
 		w.play(blameLife - quietFor)
 	}
 }
