@@ -2,10 +2,17 @@
 
 **Found by** an independent tester. A signer's store was replaced by an empty one, and later its disk went back to before that. `health` called its only backup an earlier one, and advised deleting its log. With every signer in that state, operators who did so saw a cancelled id paid.
 
-**Cause.** A disk remembers the store that it last wrote to, and took any other for the older of the two. The backup never reached the check for a rollback.
+**Cause.** A disk remembers the store that it last wrote to, and took any other for the older of the two.
 
-**Fix.** The store's last entry is first held against the disk. If it is ahead, the disk is the old one: it notes the store as its own, and the usual rules for a rollback apply. Otherwise the store is still refused, and bears no disk out. So the advice to delete a log is only given where the disk has all that the log has.
+**Fix.** The store's last entry is held against the disk, as that is now and as it was when it last wrote a backup. If the store has more, `health` says to delete none of it, and to restore from it or mount the one that followed it. So the advice to delete a log is only given where the disk has all that the log has. The store is refused in either case.
 
-**A first try** compared the store only with the disk as it was then. The tester's lone signer had caught up with its peers by that time, and still refused its store. So the store also counts as later if it goes beyond the round that the disk had reached at its start, or when it last wrote a backup.
+**A first fix was wrong.** It took the later store for the signer's own, so that no operator was needed. A second tester broke that twice within minutes:
 
-**Tests.** `TestADiskFromBeforeItsStoreWasReplacedIsOlderThanThatStore`, `TestAnOldDiskTakesItsLaterStoreOverThoughItCaughtUpFirst` and `TestAnEarlierStoreBearsNoDiskOut`.
+- Three signers had used stores A, B and C. With disks from A's time and C not mounted, B bore them out, and a cancelled id was paid.
+- A store with a history that the operators had given up always has something that the disk lacks. One start without the mount made a sound signer adopt it, and stop signing.
+
+A store that the disk doesn't know proves only that something is old, and never what is newest.
+
+**Cost.** Such a signer stays unbacked until its operator acts.
+
+**Tests.** `TestADiskFromBeforeItsStoreWasReplacedNeitherTrustsThatStoreNorHasItDeleted`, `TestAnOldDiskKnowsItsLaterStoreThoughItCaughtUpFirst` and `TestAnEarlierStoreBearsNoDiskOut`.

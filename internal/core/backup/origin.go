@@ -31,6 +31,9 @@ func originOf(disk store.Disk) []byte {
 var errEarlierFolder = errors.New("an earlier backup lies there in place of the one that was last in use " +
 	"(mount that again; only if it is lost for good, delete the folder log/ of this one)")
 
+var errLaterFolder = errors.New("it is not the one that this data folder last wrote to, and has more than the folder had, so delete none of it " +
+	"(if another was in use after it, mount that; otherwise the folder is an old one: move it away, and run 'quorate backup restore')")
+
 func encodeOrigin(id objects.Identity) []byte {
 	return append(binary.AppendUvarint(nil, id.Born), id.Name...)
 }
@@ -47,22 +50,22 @@ func (p Place) isCopy(ctx context.Context, e *entry) (here objects.Identity, _ b
 	return here, origin != nil && !decodeOrigin(origin).Is(here), err
 }
 
-// Date must come before [Stream.Found] and [Stream.Advance]. If the store is not the one that the disk last wrote to, one of the
-// two is old. The caller tells by the store's last entry whether it is the disk. An error is the disk's.
+// Date ends a run whose store is not the one that the disk last wrote to. Such a store bears no disk out, and is never taken
+// over, since a third may have followed it. The caller tells whether it goes further than the disk, which decides the advice.
 func (s *Stream) Date(now time.Time, isLater func(*Last) (bool, error)) error {
 	r := s.run
 	if r == nil || !r.unknown {
 		return nil
 	}
 	later, err := isLater(r.found)
-	if err != nil {
-		return err
-	} else if !later {
+	switch {
+	case err != nil:
+	case later:
+		s.fail(now, logLane, errLaterFolder)
+	default:
 		s.fail(now, logLane, errEarlierFolder)
-		return nil
 	}
-	r.unknown = false
-	return s.notePlace(r)
+	return err
 }
 
 // notePlace has the disk remember the run's store. It must come before the first whole entry.

@@ -58,17 +58,21 @@ func (renamed) Identify(context.Context, string) (objects.Identity, error) {
 	return objects.Identity{Name: "its replacement"}, nil
 }
 
-func TestADiskFromBeforeItsStoreWasReplacedIsOlderThanThatStore(t *testing.T) {
+func TestADiskFromBeforeItsStoreWasReplacedNeitherTrustsThatStoreNorHasItDeleted(t *testing.T) {
 	b := foundedBacked(t, 0)
 	b.needsBackup()
 	later := Backup{Store: renamed{objectstest.NewMemory()}}
 	b.rolledBack(later)
 	b.open(0, later).play(time.Minute)
-	require.Contains(t, b.Unbacked(), "is ahead")
+	require.Contains(t, b.Unbacked(), "delete none of it")
+	require.True(t, b.backing.unchecked())
 	require.False(t, b.backing.covers())
+
+	b.open(0, Backup{Store: b.objects}).play(time.Minute)
+	require.Empty(t, b.Unbacked(), "it still knows its own store")
 }
 
-func TestAnOldDiskTakesItsLaterStoreOverThoughItCaughtUpFirst(t *testing.T) {
+func TestAnOldDiskKnowsItsLaterStoreThoughItCaughtUpFirst(t *testing.T) {
 	b := foundedBacked(t, 0)
 	b.needsBackup()
 	later := Backup{Store: renamed{objectstest.NewMemory()}}
@@ -81,7 +85,7 @@ func TestAnOldDiskTakesItsLaterStoreOverThoughItCaughtUpFirst(t *testing.T) {
 	o.Abstain(100)
 	b.stalled = false
 	b.play(time.Minute)
-	require.Empty(t, b.Unbacked())
+	require.Contains(t, b.Unbacked(), "delete none of it")
 }
 
 func TestAnEarlierStoreBearsNoDiskOut(t *testing.T) {
