@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 const (
 	itemizers      = 4
 	itemizeTimeout = 5 * time.Second
+	itemizeGrace   = time.Second // for a call in which some row has used up all the time
 )
 
 // bill is one call's results, waiting for their figures.
@@ -25,6 +27,11 @@ type bill struct {
 func (s *server) itemize(ctx context.Context, results []client.Result) []client.Result {
 	for i := range results {
 		results[i].Undated = results[i].LacksFigures()
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) && slices.ContainsFunc(results, func(r client.Result) bool { return r.Undated }) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), itemizeGrace)
+		defer cancel()
 	}
 	b := bill{results, make(chan []client.Result, 1)}
 	for queue := s.bills; ; queue = nil {

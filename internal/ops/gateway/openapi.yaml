@@ -406,7 +406,7 @@ components:
     timeout_ms:
       name: timeout_ms
       in: query
-      description: How long the call may take. A withdrawal then has its acknowledgement, or an error that is not final.
+      description: How long the call may take. A withdrawal then has its acknowledgement, or an error that is not final. Looking up figures and rejections can add a second.
       schema: { type: integer, minimum: 1, maximum: 60000, default: 30000 }
     requester: { name: requester, in: query, description: "Whose requests, if the gateway's key may read everyone's. For events, a key that is no requester's must give a name or `*`.", schema: { type: string } }
     after: { name: after, in: query, description: The `next` of the page before., schema: { type: integer, format: int64, minimum: 0, default: 0 } }
