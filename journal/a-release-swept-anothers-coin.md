@@ -13,4 +13,6 @@
 
 **Still open.** A release through the API is not checked.
 
+**A second tester** followed those steps after a salvage, where treasury 0 begins paused. The released coin waited, and went outside once the operators had put the old address back and resumed. The command now refuses while treasury 0 is paused.
+
 **Tests.** The end of `screening.txtar`. `TestABareReleaseSweepsNoMovedCoinOutOfARetiredTreasury0` is expected to fail.

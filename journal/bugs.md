@@ -715,3 +715,5 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [An era's end in an outage of the ledger stops new requests](an-eras-end-in-a-ledger-outage.md)
 - [The benchmark voted on every treasury](the-benchmark-voted-on-every-treasury.md)
 - [A coin that was frozen again was never posted](a-refrozen-coin-was-never-posted.md)
+- [A move by operators with no folder thawed a coin](a-move-with-no-folder-thawed-a-coin.md)
+- [One waiting row stripped the others of their figures](one-waiting-row-stripped-the-others.md)

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -94,8 +95,13 @@ func checkReleaseStays(ctx context.Context, s session, coin, sweptTo string) err
 		return err
 	}
 	rules, err := ask(ctx, s, s.RulesInForce)
-	if err != nil || !rules.OneOfSeveral || rules.Successor == "" || rules.Successor == sweptTo {
+	switch {
+	case err != nil || !rules.OneOfSeveral || rules.Successor == "":
 		return err
+	case rules.Successor == sweptTo && (rules.Paused || rules.GroupPaused):
+		return errors.New("nothing was released: treasury 0 is paused, so the coin would wait there, and go to whatever address it has when it is resumed; resume it first")
+	case rules.Successor == sweptTo:
+		return nil
 	}
 	return fmt.Errorf("nothing was released: treasury 0 would sweep this coin to %s, and a salvage's move may have brought it from another treasury; "+
 		"see that move's list of frozen coins. If it is another's, first have the operators retire treasury 0 to that one's home. "+

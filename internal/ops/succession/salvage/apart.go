@@ -20,14 +20,14 @@ type route int
 const (
 	mixed        route = iota // with its treasury's other cleared coins
 	apart                     // to the treasury with the same number, unless [Move.apartTo0]
-	apartToFirst              // to treasury 0, since its own began without screening
+	apartToFirst              // to treasury 0, since its own began without screening, or may have
 )
 
 // KeepApart follows [Move.Choose], and gives each uncleared coin its route.
 func (m *Move) KeepApart(s *Screening) error {
 	m.routes = map[bitcoin.Outpoint]route{}
 	for _, c := range m.coins {
-		if s.apart[c.Outpoint] && s.heirUnscreened[c.Treasury] {
+		if s.apart[c.Outpoint] && (s.heirUnscreened[c.Treasury] || s.noFolder && c.Treasury > 0) {
 			m.routes[c.Outpoint] = apartToFirst
 		} else if s.apart[c.Outpoint] {
 			m.routes[c.Outpoint] = apart

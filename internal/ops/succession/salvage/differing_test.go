@@ -58,6 +58,10 @@ func (g *group) mover(t *testing.T, kind charter.Salvage, original bool, d ledge
 	if m.screening = must(salvage.ReadScreening(g.Remains(), m.successor)); original {
 		m.screening.TrustFolder()
 	}
+	return m.reading(t, d)
+}
+
+func (m *mover) reading(t *testing.T, d ledger.Deposit) *mover {
 	unopened := *m.old
 	unopened.Opening.Position = 0
 	require.NoError(t, m.screening.ReadLedger(t.Context(), &group{empty: true}, feed{entry: ledger.Entry{Position: 1, Deposits: []ledger.Deposit{d}}}, &unopened))
@@ -133,6 +137,21 @@ func TestACopyAndOriginalsAgreeOnTheMoveOfALateDepositAfterASuccession(t *testin
 }
 
 // The move to the first heir called the deposit uncleared, and that group may have sent it back.
+// Only a folder shows what a further treasury's heir began with.
+func TestAnOperatorWithNoFolderBeginsAMoveToTreasury0ThatAllSign(t *testing.T) {
+	g, late := newGroup(latest), paidBy(ledger.Outside, 0)
+	g.Create(1, &g.Group.Charter.Policy)
+	g.vote(charter.Change{Action: charter.Close, Treasury: charter.Group})
+	g.Settle(1000)
+	copied := g.mover(t, "", false, late)
+	none := (&mover{copied.old, copied.successor, salvage.UnknownScreening(copied.old, copied.successor)}).reading(t, late)
+	require.Equal(t, copied.begin(t), none.begin(t))
+	for _, signer := range []*mover{none, copied, g.mover(t, "", true, late)} {
+		_, err := signer.review(t, none.begin(t))
+		require.NoError(t, err)
+	}
+}
+
 func TestAMoveToALaterGroupListsNoDepositThatAnEarlierMoveMayHaveFrozen(t *testing.T) {
 	g := newGroup(latest)
 	old := g.Group.Charter

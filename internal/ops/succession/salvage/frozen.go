@@ -39,6 +39,7 @@ type Screening struct {
 	doubtable map[bitcoin.Outpoint]bool // further treasuries' cleared deposits, which another folder may take for uncleared
 
 	heirUnscreened map[uint32]bool // the treasuries whose heirs began with a policy that doesn't screen
+	noFolder       bool            // so any further treasury's heir may have
 }
 
 type unclearedCoin struct {
@@ -88,7 +89,7 @@ func ReadScreening(disk treasury.Remains, heirs ...*charter.Charter) (Screening,
 
 // UnknownScreening is [ReadScreening] for a signer that has lost its folder.
 func UnknownScreening(old *charter.Charter, heirs ...*charter.Charter) Screening {
-	return Screening{screens: []bool{old.Policy.ScreenDeposits || Heirs(heirs).screen()}, cleared: map[bitcoin.Outpoint]bool{}}
+	return Screening{screens: []bool{old.Policy.ScreenDeposits || Heirs(heirs).screen()}, cleared: map[bitcoin.Outpoint]bool{}, noFolder: true}
 }
 
 // TrustFolder is for a folder whose further treasuries have the very policies of a handover that is not in doubt. One that

@@ -110,14 +110,21 @@ func TestASalvagesMoveBearsNoMarkOnEitherLedger(t *testing.T) {
 
 // A treasury that such a salvage didn't know begins with a policy that screens nothing.
 func TestAfterASalvageInDoubtAnUnclearedCoinGoesToTheTreasuryThatIsKnownToScreen(t *testing.T) {
-	for kind, treasuryOfHeir := range map[charter.Salvage]int{charter.InDoubt: 0, charter.FromFolders: 1} {
-		g := chartertest.New(2, 3)
+	for _, c := range []struct {
+		kind           charter.Salvage
+		hasFolder      bool
+		treasuryOfHeir int
+	}{{charter.InDoubt, true, 0}, {charter.InDoubt, false, 0}, {charter.FromFolders, true, 1}, {charter.FromFolders, false, 0}} {
+		g, kind := chartertest.New(2, 3), c.kind
 		successor := chartertest.New(3, 3, func(c *charter.Charter) {
 			c.PlanVersion, c.Predecessor = treasury.Version, charter.Predecessor{Address: g.Charter.Address(), Salvage: kind, Treasuries: 2}
 		}).Charter
 		successor.Policy.ScreenDeposits = true
 		coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}}, Amount: 1e6}
 		p, s := &purse{coins: []salvage.Coin{{Coin: coin, Treasury: 1}}}, salvage.UnknownScreening(g.Charter, successor)
+		if c.hasFolder {
+			s = salvage.Screening{} // one that has no record of the coin
+		}
 		s.ScreenAll()
 		chain := feed{entry: ledger.Entry{Position: 1, Deposits: []ledger.Deposit{{Treasury: 1, Coins: []bitcoin.Coin{coin}}}}}
 		require.NoError(t, s.ReadLedger(t.Context(), &group{empty: true}, chain, g.Charter))
@@ -128,7 +135,7 @@ func TestAfterASalvageInDoubtAnUnclearedCoinGoesToTheTreasuryThatIsKnownToScreen
 			require.NoError(t, move.Sign(t.Context(), p.unspent, member, g.Keys[member].Wallet))
 		}
 		require.NoError(t, move.Submit(t.Context(), p))
-		require.EqualValues(t, succession.Homes(successor, 2)[treasuryOfHeir], must(bitcoin.ParseTx(p.txs[0])).Outputs[0].Script, kind)
+		require.EqualValues(t, succession.Homes(successor, 2)[c.treasuryOfHeir], must(bitcoin.ParseTx(p.txs[0])).Outputs[0].Script, "%+v", c)
 	}
 }
 
