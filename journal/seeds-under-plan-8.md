@@ -26,3 +26,9 @@ In seed 1100084991011, a request to an address of the group's own was held from 
 ## Health named two former liars' clocks
 
 In seed 780061362011, two liars of five had tied the clocks on a volume window. The check found `clocks` in health 22 s after the lying had ended, but health [shows that for a minute](../docs/runbook.md). The check now waits that minute out, as it does for bad signatures, and then demands that the cause is gone. It still checks all else before the wait (`TestHealthStopsNamingFalseClocksAfterAMinute`).
+
+## A restart made large blocks small
+
+In seed 800061992038, no block of signer 0 was ordered for about 5 s, while the rest answered. A liar's blocks only *count* as the largest there, by a weight that the simulated network adds. Signer 0 had restarted, and read some 50 of them from its disk without that weight. So it built on them all within one allowance, and a peer that had not restarted took them in at about one in a round. Real signers agree on a block's size.
+
+With the weight added to stored blocks too, the seed passed in four runs with shifted draws. Without, it failed in all four. That took a hook in the signer's own code, so the simulation is unchanged, and its README names the gap.
