@@ -708,6 +708,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [A gateway's bumps overtook its cancels](bumps-overtook-cancels.md)
 - [A status with a receipt never said why a request waits](python-never-said-why.md)
 - [Open bugs that had no test](open-bugs-that-had-no-test.md)
+- [A coin that a move left behind kept the successor paused](a-coin-left-behind-kept-a-successor-paused.md)
 - [A held block and an empty disk wait for each other](a-held-block-and-an-empty-disk.md)
 - [A newer backup passed for an earlier one](a-newer-backup-passed-for-an-earlier-one.md)
 - [An era's end forgot what the process had checked](an-eras-end-forgot-what-was-checked.md)

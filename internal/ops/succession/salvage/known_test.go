@@ -1,6 +1,7 @@
 package salvage_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
+	"quorate/internal/ops/succession/salvage"
 )
 
 // The move may have brought the coin from treasury 1. Only the command asks the approver about that.
@@ -27,4 +29,26 @@ func TestABareReleaseSweepsNoMovedCoinOutOfARetiredTreasury0(t *testing.T) {
 	g.release(0)
 	require.True(t, g.Settle(1000))
 	require.Equal(t, before.Totals.Paid, g.Summary().Totals.Paid, "the coin is swept")
+}
+
+// No treasury screens any more, so nothing demands that the successor does. It can't resume while the old group has a coin that could pay.
+func TestNoMoveFundsASuccessorThatALateMoveWouldKeepFromResuming(t *testing.T) {
+	knownbug.Expect(t, "the move can be signed, though 1 uncleared deposits stay behind")
+	g := noLongerScreening()
+	plain := *g.Policy()
+	plain.ScreenDeposits, plain.ReviewAbove, plain.Approvals = false, 1e6, 1
+	g.vote(charter.Change{Action: charter.SetPolicy, Policy: &plain, Informed: true, EndsScreening: true})
+	m := g.mover(t, charter.FromFolders, true, paidBy(ledger.Predecessor, 0))
+	m.successor.Policy.ScreenDeposits = false
+	m.screening = must(salvage.ReadScreening(g.Remains(), m.successor))
+	m.screening.TrustFolder()
+	m.reading(t, paidBy(ledger.Predecessor, 0))
+
+	own := salvage.Coin{Coin: bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}}, Amount: 1e6}}
+	move := must(salvage.NewMove(m.old.Founding(), m.successor, 2))
+	require.NoError(t, move.Choose(t.Context(), (&purse{coins: []salvage.Coin{own, oneDeposit}}).unspent))
+	refusal := errors.Join(move.KeepApart(&m.screening), move.CheckApart(&m.screening, m.successor))
+	if left := move.LeftBehind(); refusal == nil && left != nil {
+		t.Errorf("the move can be signed, though %v", left)
+	}
 }
