@@ -18,7 +18,7 @@ The second is possible, and is the one to build if such a group turns up with ma
 
 It took the harm apart: the coin is unseen, spending it halts the group, and nobody credits it.
 
-**Unseen: the advice was wrong.** Its test had listed the coins before the group paid anything. After one payment from a deposit address, the listing failed with "the search has reached its bound", with or without `--addresses`. The two charters share one address, so the group's change looked like that of an address beyond the search, and widened it for ever. So no command could show the coins of a group in real use. `ledger stranded EARLIER_CHARTER` now does. It searches as a salvage does, leaves out the shared address and what is spent, and fails while a coin is left.
+**Unseen: the advice was wrong.** Its test had listed the coins before the group paid anything. After one payment from a deposit address, the listing failed with "the search has reached its bound", with or without `--addresses`. The two charters share one address, so the group's change looked like that of an address beyond the search, and widened it for ever. So no command could show the coins of a group in real use. `ledger stranded EARLIER_CHARTER` now does. It searches as a salvage does, leaves out the shared address and what is spent, and fails while a coin is left. A tester found that it ignored `--treasury`, and so could miss a coin past treasury 20. It now searches that far past the one that is named.
 
 **The halt needs no change to the signers.** The index tells an unwatched coin's wallet by its keys, and passes over a spend that takes only closed wallets' coins. The earlier charter has wallet 0's keys. So once that wallet is closed, the same spend halts nobody, and the running group credits it as a deposit from outside. That replaces the succession. It is better than the third design above, which would have weakened the halt for every group.
 

@@ -25,7 +25,8 @@ func strandedCommand() *cobra.Command {
 		Use:   "stranded EARLIER_CHARTER",
 		Short: "List the coins at an earlier charter's addresses, for a group on Bitcoin that was founded anew",
 		Long: `List the unspent coins at an earlier charter's addresses, for a group on Bitcoin that an old release founded anew on the same keys.
-The group doesn't watch those addresses, and its audit passes over them. The exit code is 1 if any has a coin.`,
+The group doesn't watch those addresses, and its audit passes over them. The exit code is 1 if any has a coin.
+It searches every treasury up to 20 past the one that --treasury names, or past the last in which it finds a coin.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			earlier, err := f.loadEarlier(args[0])
@@ -71,12 +72,16 @@ func (f *treasuryFlags) findStranded(ctx context.Context, earlier *directory.Tre
 		return nil, err
 	}
 	// The group's own spends come from addresses that no search of this charter's can reach, so they must not widen it.
-	node, searched, err := chain.Search(ctx, earlier, own, chain.Sought{Treasury: client.All, Least: addresses, Salvage: true})
+	sought := chain.Sought{Treasury: client.All, Least: addresses, Salvage: true}
+	if f.number != client.All {
+		sought.Known.Cover(f.number, 0)
+	}
+	node, searched, err := chain.Search(ctx, earlier, own, sought)
 	if err != nil {
 		return nil, err
 	}
 	defer node.Close()
-	fmt.Fprintf(os.Stderr, "Searched %s. To look further, give --addresses.\n", describeSearch(searched, client.All))
+	fmt.Fprintf(os.Stderr, "Searched %s. To look further, give --addresses, or name the earlier group's last treasury with --treasury.\n", describeSearch(searched, client.All))
 	wallet := earlier.Committee().Wallet()
 	totals, err := node.Totals(ctx, wallet.Script())
 	if err != nil {

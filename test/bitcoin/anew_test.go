@@ -125,6 +125,8 @@ func TestADepositToTheEarlierCharterIsRecoveredByTheManualsSteps(t *testing.T) {
 	stranded, err := w.Run(w.ctx, append(list, "earlier.toml")...)
 	require.ErrorContains(t, err, fmt.Sprint(coin, " satoshis in 1 coins were never credited"))
 	require.Regexp(t, deposit.TxID()+`:0, to \w+, at address 7 of treasury 0`, stranded)
+	_, err = w.Run(w.ctx, append(list, "earlier.toml", "--treasury", "main.25")...)
+	require.ErrorContains(t, err, "Searched treasuries 0 to 45")
 
 	second := w.rotate(w.Charter.Wallet(), 0, 1, 2, 3, 4, 5, 6)
 	w.deposit(coinIn(second, 0, 1))

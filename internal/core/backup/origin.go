@@ -31,8 +31,9 @@ func originOf(disk store.Disk) []byte {
 var errEarlierFolder = errors.New("an earlier backup lies there in place of the one that was last in use " +
 	"(mount that again; only if it is lost for good, delete the folder log/ of this one)")
 
-var errLaterFolder = errors.New("it is not the one that this data folder last wrote to, and has more than the folder had, so delete none of it " +
-	"(if another was in use after it, mount that; otherwise the folder is an old one: move it away, and run 'quorate backup restore')")
+var errLaterFolder = errors.New("it is not the one that this data folder last wrote to, and may have more than the folder, so delete none of it " +
+	"(if another was in use after it, mount that, or name a new place if that is lost for good; " +
+	"only if this was the last in use, the folder is an old one: move it away, and run 'quorate backup restore')")
 
 func encodeOrigin(id objects.Identity) []byte {
 	return append(binary.AppendUvarint(nil, id.Born), id.Name...)
