@@ -8,4 +8,6 @@
 
 **Cost.** For such an operator every deposit is uncleared, so all of them must be paid on from treasury 0. The manual says to leave that operator out if five others can sign.
 
-**Test.** `TestAnOperatorWithNoFolderBeginsAMoveToTreasury0ThatAllSign`.
+**Still open.** A reader found the same for copied folders after a salvage, where only a trusted original goes by a treasury's last policy. A copy could send a coin to treasury 0 whenever its own policy doesn't screen. That was not tried, and would leave a copy that has missed the vote which ended screening.
+
+**Tests.** `TestAnOperatorWithNoFolderBeginsAMoveToTreasury0ThatAllSign`. `TestCopiesMoveNoFrozenCoinToAnHeirThatDoesNotScreen` is expected to fail.
