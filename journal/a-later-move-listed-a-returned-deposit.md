@@ -8,4 +8,6 @@
 
 **Cost.** If an earlier heir screened and the target doesn't, a late deposit stays behind, even one to a treasury that never screened.
 
+**The other order.** A second tester moved first to a later group that screens, and then to the direct successor. A move now also goes by the later groups that its directories list (`TestAMoveAlsoGoesByTheLaterGroupsThatScreen`).
+
 **Test.** `TestAMoveToALaterGroupListsNoDepositThatAnEarlierMoveMayHaveFrozen`.

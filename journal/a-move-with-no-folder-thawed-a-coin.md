@@ -8,6 +8,8 @@
 
 **Cost.** For such an operator every deposit is uncleared, so all of them must be paid on from treasury 0. The manual says to leave that operator out if five others can sign.
 
-**Still open.** A reader found the same for copied folders after a salvage, where only a trusted original goes by a treasury's last policy. A copy could send a coin to treasury 0 whenever its own policy doesn't screen. That was not tried, and would leave a copy that has missed the vote which ended screening.
+**The same for copies.** A reader and a tester found the same for copied folders after a salvage. Going by a copy's own policy would have left one that has missed a vote. So the rule is now one: after a salvage, only an original with a signed check knows what an heir began with, and every other operator sends such coins to treasury 0.
 
-**Tests.** `TestAnOperatorWithNoFolderBeginsAMoveToTreasury0ThatAllSign`. `TestCopiesMoveNoFrozenCoinToAnHeirThatDoesNotScreen` is expected to fail.
+**What it broke.** After a succession whose charter doesn't screen, an operator with no folder can no longer help to move a further treasury's coins. That stall is listed. The thaw was worse.
+
+**Tests.** `TestAnOperatorWithNoFolderBeginsAMoveToTreasury0ThatAllSign` and `TestCopiesMoveNoFrozenCoinToAnHeirThatDoesNotScreen`.

@@ -90,6 +90,13 @@ func (k *knownGroups) charterOf(address string) *charter.Charter {
 	return nil
 }
 
+func (k *knownGroups) charters() (all []*charter.Charter) {
+	for _, t := range k.listed {
+		all = append(all, t.Charter)
+	}
+	return all
+}
+
 func (k *knownGroups) before(c *charter.Charter) []succession.EarlierGroup {
 	return succession.EarlierGroups(c, k.charterOf)
 }

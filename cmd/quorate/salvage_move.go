@@ -133,7 +133,8 @@ func (f *moveFlags) run(cmd *cobra.Command, charterPath, path string) (err error
 func (f *moveFlags) readEvidence(successor *charter.Charter) (checks statements, _ error) {
 	heirs, err := salvage.FindHeirs(f.seat.Charter, successor, f.groups.charterOf)
 	if err == nil {
-		err = f.checkFolder(heirs)
+		heirs = heirs.WithLater(f.groups.charters())
+		err = f.checkFolder(successor, heirs)
 	}
 	if err == nil {
 		checks, err = readStatements(f.checks, successor, f.config.Directory)
@@ -361,8 +362,7 @@ func readMove(move *salvage.Move, path string) (bool, error) {
 
 // checkFolder fails if the signer runs, since the move would halt a live group, or if it has run on after the salvage.
 // It reads which deposits the signer knows to be cleared.
-func (f *moveFlags) checkFolder(heirs salvage.Heirs) error {
-	successor := heirs[len(heirs)-1]
+func (f *moveFlags) checkFolder(successor *charter.Charter, heirs salvage.Heirs) error {
 	if f.withoutData {
 		f.screening = salvage.UnknownScreening(f.seat.Charter, heirs...)
 		return nil

@@ -136,7 +136,30 @@ func TestACopyAndOriginalsAgreeOnTheMoveOfALateDepositAfterASuccession(t *testin
 	require.ErrorContains(t, err, "knows of no reason", "no folder doubts a treasury's own coin")
 }
 
-// The move to the first heir called the deposit uncleared, and that group may have sent it back.
+// A copy may have missed the vote that ended screening, so only a trusted original knows what an heir began with.
+func TestCopiesMoveNoFrozenCoinToAnHeirThatDoesNotScreen(t *testing.T) {
+	g, late := noLongerScreening(), paidBy(ledger.Predecessor, 0)
+	g.Deliver(late)
+	require.True(t, g.Settle(1000))
+	copied, original := g.mover(t, charter.FromFolders, false, late), g.mover(t, charter.FromFolders, true, late)
+	require.Equal(t, original.begin(t), copied.begin(t))
+	for _, signer := range []*mover{copied, original} {
+		_, err := signer.review(t, copied.begin(t))
+		require.NoError(t, err)
+	}
+}
+
+func TestAMoveAlsoGoesByTheLaterGroupsThatScreen(t *testing.T) {
+	first := chartertest.New(2, 3).Charter
+	second := chartertest.New(3, 3, func(c *charter.Charter) {
+		c.PlanVersion, c.Predecessor = treasury.Version, charter.Predecessor{Address: first.Address(), Treasuries: 2}
+	}).Charter
+	listed := []*charter.Charter{second, first}
+	require.Len(t, salvage.Heirs{first}.WithLater(listed), 1)
+	second.Policy.ScreenDeposits = true
+	require.Equal(t, salvage.Heirs{first, second}, salvage.Heirs{first}.WithLater(listed))
+}
+
 // Only a folder shows what a further treasury's heir began with.
 func TestAnOperatorWithNoFolderBeginsAMoveToTreasury0ThatAllSign(t *testing.T) {
 	g, late := newGroup(latest), paidBy(ledger.Outside, 0)
@@ -152,6 +175,7 @@ func TestAnOperatorWithNoFolderBeginsAMoveToTreasury0ThatAllSign(t *testing.T) {
 	}
 }
 
+// The move to the first heir called the deposit uncleared, and that group may have sent it back.
 func TestAMoveToALaterGroupListsNoDepositThatAnEarlierMoveMayHaveFrozen(t *testing.T) {
 	g := newGroup(latest)
 	old := g.Group.Charter

@@ -39,7 +39,7 @@ type Screening struct {
 	doubtable map[bitcoin.Outpoint]bool // further treasuries' cleared deposits, which another folder may take for uncleared
 
 	heirUnscreened map[uint32]bool // the treasuries whose heirs began with a policy that doesn't screen
-	noFolder       bool            // so any further treasury's heir may have
+	heirsUnknown   bool            // any further treasury's may have, for all that the signer can show
 }
 
 type unclearedCoin struct {
@@ -65,13 +65,29 @@ func FindHeirs(old, last *charter.Charter, listed func(address string) *charter.
 	return heirs, nil
 }
 
+// WithLater adds the listed groups after the last, if any of those screens. An earlier move may have gone there too.
+func (h Heirs) WithLater(listed []*charter.Charter) Heirs {
+	all := slices.Clone(h)
+	for i := len(h) - 1; i < len(all); i++ {
+		for _, c := range listed {
+			if c.Predecessor.Address == all[i].Address() && !slices.Contains(all, c) {
+				all = append(all, c)
+			}
+		}
+	}
+	if !all[len(h):].screen() {
+		return h
+	}
+	return all
+}
+
 func (h Heirs) screen() bool {
 	return slices.ContainsFunc(h, func(c *charter.Charter) bool { return c.Policy.ScreenDeposits })
 }
 
-// ReadScreening reads a signer's folder, for a move to the last of some [Heirs]. Go on with [Screening.ReadLedger].
+// ReadScreening reads a signer's folder, for a move to one of some [Heirs]. Go on with [Screening.ReadLedger].
 func ReadScreening(disk treasury.Remains, heirs ...*charter.Charter) (Screening, error) {
-	s := Screening{cleared: map[bitcoin.Outpoint]bool{}, heirUnscreened: map[uint32]bool{}}
+	s := Screening{cleared: map[bitcoin.Outpoint]bool{}, heirUnscreened: map[uint32]bool{}, heirsUnknown: heirs[0].Predecessor.Salvage != ""}
 	for n := range disk.KnownTreasuries() {
 		screens, heirUnscreened, err := disk.Screens(n, heirs[0])
 		began, unread := disk.BeganScreening(n)
@@ -89,12 +105,13 @@ func ReadScreening(disk treasury.Remains, heirs ...*charter.Charter) (Screening,
 
 // UnknownScreening is [ReadScreening] for a signer that has lost its folder.
 func UnknownScreening(old *charter.Charter, heirs ...*charter.Charter) Screening {
-	return Screening{screens: []bool{old.Policy.ScreenDeposits || Heirs(heirs).screen()}, cleared: map[bitcoin.Outpoint]bool{}, noFolder: true}
+	return Screening{screens: []bool{old.Policy.ScreenDeposits || Heirs(heirs).screen()}, cleared: map[bitcoin.Outpoint]bool{}, heirsUnknown: true}
 }
 
 // TrustFolder is for a folder whose further treasuries have the very policies of a handover that is not in doubt. One that
 // doesn't screen there doesn't at the successor, so nothing would ever release its deposits.
 func (s *Screening) TrustFolder() {
+	s.heirsUnknown = false
 	for n := 1; n < len(s.byFolder); n++ {
 		s.screens[n] = s.byFolder[n]
 		if !s.byFolder[n] { // it may have frozen a coin all the same, if it began with the setting

@@ -52,18 +52,3 @@ func TestNoMoveFundsASuccessorThatALateMoveWouldKeepFromResuming(t *testing.T) {
 		t.Errorf("the move can be signed, though %v", left)
 	}
 }
-
-// Treasury 1 has dropped screen_deposits, and so has its heir. Only a trusted original goes by that, and here none signs.
-func TestCopiesMoveNoFrozenCoinToAnHeirThatDoesNotScreen(t *testing.T) {
-	knownbug.Expect(t, "copies sign a move that thaws it")
-	g, late := noLongerScreening(), paidBy(ledger.Predecessor, 0)
-	g.Deliver(late)
-	require.True(t, g.Settle(1000))
-	require.Equal(t, oneDeposit.Amount, must(g.Account(1)).Summary().Frozen)
-	copied := g.mover(t, charter.FromFolders, false, late)
-	file := copied.begin(t)
-	_, err := copied.review(t, file)
-	require.NoError(t, err)
-	_, err = g.mover(t, charter.FromFolders, true, late).review(t, file)
-	require.NoError(t, err, "copies sign a move that thaws it")
-}
