@@ -8,6 +8,6 @@
 
 **Cost.** Its small requests wait for that too. Paying them all at the floor was the other choice, and would have spent more beyond a limit that the operators had just lowered.
 
-**Still open.** A reader found the same for a requester's own limit. No fix was tried.
+**Still open.** A reader found the same for a requester's own limit, and a tester for the treasury's if that is lowered after the hold. No fix was tried.
 
-**Tests.** `TestARequestFromBeforeTheLimitWasLoweredIsPaidOnceTheFloorHasFallen`. `TestARequestFromBeforeItsRequestersLimitWasLoweredIsPaidOnceTheFloorHasFallen` is expected to fail.
+**Tests.** `TestARequestFromBeforeTheLimitWasLoweredIsPaidOnceTheFloorHasFallen`. `TestARequestFromBeforeItsRequestersLimitWasLoweredIsPaidOnceTheFloorHasFallen` and `TestARequestThatTheFloorHeldIsPaidThoughTheLimitIsLoweredNext` are expected to fail.

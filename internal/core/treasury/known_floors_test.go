@@ -63,3 +63,17 @@ func TestARequestFromBeforeItsRequestersLimitWasLoweredIsPaidOnceTheFloorHasFall
 		require.EqualValues(t, 2, confirmed(w), "under a limit of %d, %s", limit, must(w.Lookup(requester, "large")).Waiting)
 	}
 }
+
+// The treasury's own limit does the same, if it is lowered once the floor has held the request.
+func TestARequestThatTheFloorHeldIsPaidThoughTheLimitIsLoweredNext(t *testing.T) {
+	knownbug.Expect(t, "under a limit of 1000000, it is held: .*larger than")
+	for _, limit := range []bitcoin.Amount{5_105_000, 1e6} {
+		w := gatheringUnder(8, 1e8, limitTo(5_106_000, time.Second))
+		gatherUntilTheFloorIs(t, w, 20, []bitcoin.Amount{100_000, 5e6})
+		require.EqualValues(t, 1, w.Summary().HeldRequests)
+		setPolicy(w, func(p *charter.Policy) { p.VolumeLimit = limit })
+		w.FeeRate = 1
+		runFor(w, 4*windowEpochs)
+		require.EqualValues(t, 2, confirmed(w), "under a limit of %d, %s", limit, must(w.Lookup(requester, "1")).Waiting)
+	}
+}
