@@ -12,4 +12,4 @@
 
 **What it broke.** After a succession whose charter doesn't screen, an operator with no folder can no longer help to move a further treasury's coins. That stall is listed. The thaw was worse.
 
-**Tests.** `TestAnOperatorWithNoFolderBeginsAMoveToTreasury0ThatAllSign` and `TestCopiesMoveNoFrozenCoinToAnHeirThatDoesNotScreen`.
+**Tests.** `TestAnOperatorWithNoFolderBeginsAMoveToTreasury0ThatAllSign` and `TestCopiesMoveNoFrozenCoinToAnHeirThatDoesNotScreen`. `TestAnOperatorWithNoFolderCanHelpToMoveWhereOnlyAFurtherTreasuryScreens` is expected to fail.

@@ -1,6 +1,7 @@
 package salvage_test
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
@@ -38,11 +40,8 @@ func TestNoMoveFundsASuccessorThatALateMoveWouldKeepFromResuming(t *testing.T) {
 	plain := *g.Policy()
 	plain.ScreenDeposits, plain.ReviewAbove, plain.Approvals = false, 1e6, 1
 	g.vote(charter.Change{Action: charter.SetPolicy, Policy: &plain, Informed: true, EndsScreening: true})
-	m := g.mover(t, charter.FromFolders, true, paidBy(ledger.Predecessor, 0))
-	m.successor.Policy.ScreenDeposits = false
-	m.screening = must(salvage.ReadScreening(g.Remains(), m.successor))
-	m.screening.TrustFolder()
-	m.reading(t, paidBy(ledger.Predecessor, 0))
+	late := paidBy(ledger.Predecessor, 0)
+	m := g.mover(t, charter.FromFolders, true, late).toUnscreened(t, g, late)
 
 	own := salvage.Coin{Coin: bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}}, Amount: 1e6}}
 	move := must(salvage.NewMove(m.old.Founding(), m.successor, 2))
@@ -51,4 +50,38 @@ func TestNoMoveFundsASuccessorThatALateMoveWouldKeepFromResuming(t *testing.T) {
 	if left := move.LeftBehind(); refusal == nil && left != nil {
 		t.Errorf("the move can be signed, though %v", left)
 	}
+}
+
+// Only treasury 1 screens, and so does its heir. An operator with no folder can't know that, nor that the coin was released.
+func TestAnOperatorWithNoFolderCanHelpToMoveWhereOnlyAFurtherTreasuryScreens(t *testing.T) {
+	knownbug.Expect(t, "(?s)whoever begins, the one with no folder refuses.*mixes the deposit.*stay behind")
+	g, late := newGroup(latest), paidBy(ledger.Outside, 0)
+	screens := g.Group.Charter.Policy
+	screens.ScreenDeposits = true
+	screens.Approvers = []charter.Approver{{Name: "ann", Key: chartertest.Key("ann").Public().(ed25519.PublicKey)}}
+	g.Create(1, &screens)
+	g.vote(charter.Change{Action: charter.Close, Treasury: charter.Group})
+	g.Deliver(late)
+	require.True(t, g.Settle(1000))
+	g.release(1)
+	require.True(t, g.Settle(1000))
+	original := g.mover(t, "", true, late).toUnscreened(t, g, late)
+	none := &mover{original.old, original.successor, salvage.UnknownScreening(original.old, original.successor)}
+	none.screening.ScreenAll()
+	none.reading(t, late)
+
+	_, signing := none.review(t, original.begin(t))
+	move := must(salvage.NewMove(none.old.Founding(), none.successor, 2))
+	require.NoError(t, move.Choose(t.Context(), (&purse{coins: []salvage.Coin{oneDeposit}}).unspent))
+	if beginning := move.KeepApart(&none.screening); signing != nil && beginning != nil {
+		t.Errorf("whoever begins, the one with no folder refuses:\n%v\n%v", signing, beginning)
+	}
+}
+
+// toUnscreened gives a mover with a trusted original a successor whose charter lacks screen_deposits.
+func (m *mover) toUnscreened(t *testing.T, g *group, d ledger.Deposit) *mover {
+	m.successor.Policy.ScreenDeposits = false
+	m.screening = must(salvage.ReadScreening(g.Remains(), m.successor))
+	m.screening.TrustFolder()
+	return m.reading(t, d)
 }
