@@ -8,7 +8,7 @@
 
 **Cost.** For such an operator every deposit is uncleared, so all of them must be paid on from treasury 0. The manual says to leave that operator out if five others can sign.
 
-**The same for copies.** A reader and a tester found the same for copied folders after a salvage. Going by a copy's own policy would have left one that has missed a vote. So the rule is now one: after a salvage, only an original with a signed check knows what an heir began with, and every other operator sends such coins to treasury 0.
+**The same for copies.** A reader and a tester found the same for copied folders after a salvage. Going by a copy's own policy would have left one that has missed a vote. So the rule is now one: after a salvage, only an original with a signed check knows what an heir began with, and every other operator sends such coins to treasury 0. At first that took in treasuries that had never screened. A further tester had such a deposit frozen and returned, and then listed to credit by the originals' next move, so those are left out again (`TestCopiesFreezeNoDepositOfATreasuryThatNeverScreened`).
 
 **What it broke.** After a succession whose charter doesn't screen, an operator with no folder can no longer help to move a further treasury's coins. That stall is listed. The thaw was worse.
 

@@ -27,7 +27,7 @@ const (
 func (m *Move) KeepApart(s *Screening) error {
 	m.routes = map[bitcoin.Outpoint]route{}
 	for _, c := range m.coins {
-		if s.apart[c.Outpoint] && (s.heirUnscreened[c.Treasury] || s.heirsUnknown && c.Treasury > 0) {
+		if s.apart[c.Outpoint] && s.doubtsHeir(c.Treasury) {
 			m.routes[c.Outpoint] = apartToFirst
 		} else if s.apart[c.Outpoint] {
 			m.routes[c.Outpoint] = apart

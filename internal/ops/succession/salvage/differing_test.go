@@ -149,6 +149,14 @@ func TestCopiesMoveNoFrozenCoinToAnHeirThatDoesNotScreen(t *testing.T) {
 	}
 }
 
+func TestCopiesFreezeNoDepositOfATreasuryThatNeverScreened(t *testing.T) {
+	g, late := newGroup(latest), paidBy(ledger.Outside, 0)
+	g.Create(1, &g.Group.Charter.Policy)
+	copied := g.mover(t, charter.FromFolders, false, late)
+	none := (&mover{copied.old, copied.successor, salvage.UnknownScreening(copied.old, copied.successor)}).reading(t, late)
+	require.NotEqual(t, none.begin(t), copied.begin(t), "only the one with no folder sends it to treasury 0")
+}
+
 func TestAMoveAlsoGoesByTheLaterGroupsThatScreen(t *testing.T) {
 	first := chartertest.New(2, 3).Charter
 	second := chartertest.New(3, 3, func(c *charter.Charter) {

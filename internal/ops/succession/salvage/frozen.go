@@ -120,6 +120,15 @@ func (s *Screening) TrustFolder() {
 	}
 }
 
+// doubtsHeir reports whether a treasury's uncleared coins should go to treasury 0 instead. Not so if the folder knows of no
+// screening there: an original would call those coins cleared, and list them to credit though treasury 0 had sent one back.
+func (s *Screening) doubtsHeir(n uint32) bool {
+	if s.heirUnscreened[n] || !s.heirsUnknown || n == 0 {
+		return s.heirUnscreened[n]
+	}
+	return int(n) >= len(s.byFolder) || s.byFolder[n] || s.began[n]
+}
+
 // ScreenAll takes an operator's word that some treasury screened deposits.
 func (s *Screening) ScreenAll() { s.screens, s.byFolder = []bool{true}, nil }
 

@@ -85,3 +85,13 @@ func (m *mover) toUnscreened(t *testing.T, g *group, d ledger.Deposit) *mover {
 	m.screening.TrustFolder()
 	return m.reading(t, d)
 }
+
+// The first move went to a later group that screens, which may have sent the deposit back. No directory lists that at the second.
+func TestNoMoveListsADepositThatAnEarlierMoveCalledUncleared(t *testing.T) {
+	knownbug.Expect(t, "the second list has it")
+	g, whileDead := newGroup(latest), ledger.Deposit{Coins: []bitcoin.Coin{oneDeposit.Coin}}
+	direct, later := *g.Group.Charter, *g.Group.Charter
+	later.Policy.ScreenDeposits = true
+	require.Empty(t, g.credits(t, must(salvage.ReadScreening(g.Remains(), &direct, &later)), whileDead))
+	require.Empty(t, g.credits(t, must(salvage.ReadScreening(g.Remains(), &direct)), whileDead), "the second list has it")
+}
