@@ -1,6 +1,34 @@
 # Seeds under plan 8
 
-## Six from 4,500
+10,380 new seeds ran on four commits, and 13 failed. **None showed a loss, a second payment or a wrong answer.** The aim was 10,000 after the last fix, and the last row is as far as that run had got when this was written. On the overloaded machine it made under two seeds a second.
+
+| source | offset | seeds | failed |
+|---|---|---|---|
+| 1276c96b | 1,000 | 2,490 | 6 |
+| 5b1fadd8 | 2,000 | 4,230 | 3 |
+| 06235584 | 3,000 | 1,000 | 0 |
+| 7c1d43a7, after the last fix to the signer, the plan or the protocol | 4,000 | 2,660 | 4 |
+
+Later fixes changed which coins a salvage moves, and no seed here ran on those.
+
+A seed is the sum of a family, a band and the offset. The 100 pairs of family and band took turns of ten seeds, counting up from that sum.
+
+| part | values |
+|---|---|
+| family, as thousand millions and millions | 0 with 4, 61, 62, 77, 78, 79, 80, 83 and 84; 450 with 61, 77 and 84; 500 with 61 and 84; 600, 690, 700, 780, 800, 900, 1,000 and 10,000 with 61; 750 with 80; 790 with 83; 1,100 with 84 |
+| band | 360,000; 660,000; 930,000; 990,000 |
+
+## The failures
+
+| seeds | cause | evidence |
+|---|---|---|
+| 780061361005, 500061991006, 61661026, 750080361021, 600061932026; at 7c1d43a7, 10000061364002 and 780061934010 | [Liars keep an idle group busy](idle-rounds-and-twins.md), which is listed. | No request was open. With the liars stopped, the last block came within 320 ms, and the runs passed every check. In at least five, the liars had yet to tell a lie: they ran twice, and their blocks counted as the largest. |
+| 600061934003, at 7c1d43a7 | Probably large twins on slow links, which is listed. | Two liars signed padded twins on links of up to 120 ms, just after restarts. No epoch came for 3 s, and two signers answered no read for 6.5 s. With the liars stopped it took 2.7 s, and the run passed. That is weak evidence, since two controls that only shifted the random draws took 2.8 and 3.3 s. |
+| 83994000, at 7c1d43a7 | [The small feed](the-small-feed.md), beside liars that slowed the epochs. | Reads waited behind 14 of the ledger's entries. The order applied four in 4 s, and the rest at once when the feed was widened. With the program's feed from the start of the wait, three runs took 2.2 to 2.9 s. Two controls failed, and with the liars stopped it took 4.2 s. The simulation is unchanged. |
+| 84931003, 1100084991011, 780061362011 | Mistakes in the checks, which are mended. | Below. |
+| 800061992038 | A gap in the simulation. | [Below](#a-restart-made-large-blocks-small). |
+
+## Six from an earlier 4,500
 
 These failed at 1276c96b, all on progress. Two had no liars, and in both the check asked for more than the manual promises.
 
